@@ -10,9 +10,8 @@
 
 | Accepted | Evidence | Twin, which is not misread |
 |---|---|---|
-| `Operator,Smith` above `x,y` or `Na,K`; `# site,Oslo,spring` above `N,P,K` | A known key with a capitalized value, above symbols or above words with fractions in the key's column | `width,height` above `CH1,CH2`; `Site,Depth` above `NTU,PSU` or `mm,kg` |
+| `Operator,Smith` above `x,y` or `Na,K`; `# site,Oslo,spring` above `N,P,K` | A known key with a capitalized value, above symbols or above lower-case words with fractions in the key's column | `width,height` above `CH1,CH2`; `Site,Depth` above `NTU,PSU` or `mm,kg` |
 | `Site:,Oslo` above two headerless columns, which names no axes | A known key with a colon | The header `Time:,Value` |
-| A padded title above labelled rows without a header | All labels share a pattern of letters and digits that it lacks, and it has a blank row below it or a word such as `Results` | A first row `Oslo,,` above `Bergen,1,2`, or `Blank,,` directly above `s1,1,2` |
 | Empty rows below `# exported,,` | Only a spreadsheet pads a comment with two separators | Nulls below `# Oslo, Norway,` |
 
 **What remains.** These have no such evidence. Each error names its remedy.
@@ -21,13 +20,11 @@
 |---|---|---|
 | `x;y / ; / 1;2` | Polars' `write_csv(separator=";")` with a row of nulls, whose omission shifts the ids | Delete the lines or, with several columns, add a title line |
 | The units `-,-` | `frame.diff().to_csv(na_rep="-", index=False)` | Delete the line |
-| `Glass,,` directly above labelled rows | The sample `Glass` without values | Delete the line |
+| `Glass,,` above labelled rows | The sample `Glass` without values | Delete the line |
 | `Report,,,Page one` above `x,y,x,y`; `Size,,Mass,` above `v,v,v,v` | Merged cells, whose order can change between files | `--header=false` |
 | `Glass,Oslo` above the names | A header above unknown units | `--vector-column` |
 
 **Failed attempts.** A known key with fractions below it took the header `site,depth` above `mm,kg` or `NTU,PSU` for metadata in 22 generated files.
-[K217](K217-relaxed-text-checks.md) lists earlier exemptions that misread their twins.
+[K217](K217-relaxed-text-checks.md) lists earlier exemptions that misread their twins, and [K250](K250-relaxed-titles.md) one for padded titles.
 
-**Cost.** Without a header, a first row such as `Blank,,` is skipped if a blank row follows it and all other labels are like `s1`.
-
-**Tests.** `OrdinaryTextTest`, in which `skipsEmptyRowBelowTheHeader` and `skipsPageHeadingAboveRepeatedNames` are expected to fail.
+**Tests.** `OrdinaryTextTest`, in which `skipsEmptyRowBelowTheHeader`, `skipsPaddedTitleWithoutAHeader` and `skipsPageHeadingAboveRepeatedNames` are expected to fail.

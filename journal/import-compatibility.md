@@ -29,6 +29,7 @@ Of 181 further variants of five files, in other encodings and notations, one is 
 
 The first generator was not kept, so the other counts on this page precede the fixes of [K218](K218-valid-files-with-twins.md). Those were measured with another model-written generator, of text only:
 12,000 layouts, 7,227 valid files of pandas, Polars, pyarrow and NumPy, and 1,273 twins with missing coordinates, which must be refused. The fixes were developed on another seed, except for that of `,-`.
+The counts precede [K250](K250-relaxed-titles.md), which refuses padded titles and some metadata again.
 
 | Rows and labels | Tool-written: before | After | Layouts: before | After |
 |---|--:|--:|--:|--:|

@@ -108,7 +108,11 @@ final class CsvHeader {
                                 !name.isEmpty() && ColumnSelection.indexOfName(options.columnOrder(), name) >= 0));
         remaining = preferMatches(remaining, index -> !sample.resemblesSentence(index));
         int lastCandidate = remaining.getLast();
-        remaining = preferMatches(remaining, index -> !TitleLines.hasMetadataKey(sample, index, lastCandidate));
+        // If another line remained, it could be metadata with an unknown key.
+        if (remaining.stream()
+                .allMatch(index -> index == lastCandidate || TitleLines.hasMetadataKey(sample, index, lastCandidate))) {
+            remaining = List.of(lastCandidate);
+        }
         int firstIndex = remaining.getFirst();
         List<Integer> withoutUnits =
                 preferMatches(remaining, index -> index == firstIndex || !resemblesUnits(sample.getNames(index)));

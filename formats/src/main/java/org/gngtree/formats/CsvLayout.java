@@ -164,6 +164,7 @@ record CsvLayout(
         boolean isDetached = headerIndex < valuesIndex - 1
                 && sample.records().get(valuesIndex - 1).size() < firstRow.size();
         return sample.isMetadata(headerIndex, valuesIndex)
+                || TitleLines.hasKeyAboveFractions(sample, headerIndex)
                 || (expectsHeader && (sample.resemblesSentence(headerIndex) || isDetached));
     }
 

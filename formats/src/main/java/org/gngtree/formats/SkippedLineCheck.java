@@ -122,12 +122,7 @@ final class SkippedLineCheck {
                 && layout.separator() != ' '
                 && CsvRecords.isComment(fields, layout.separator())
                 && !hasLabelsWithCommentMark;
-        if (canBeRow
-                && !endsLevels
-                && !hasText
-                && !isPaddedComment
-                && !isDimensionlessUnits(fields)
-                && (layout.hasHeader() || !TitleLines.isPaddedTitle(sample, (int) recordIndex))) {
+        if (canBeRow && !endsLevels && !hasText && !isPaddedComment && !isDimensionlessUnits(fields)) {
             throw createError(
                     0,
                     records.getLineNumber(),

@@ -44,9 +44,8 @@ class OrdinaryTextTest {
                 Arguments.of("# site,Oslo,spring,dry\nN,P,K,S\n" + ROW, null, "N,P,K,S"),
                 Arguments.of("Site:,Oslo\n" + ROWS, null, ""),
                 Arguments.of(",Operator:,Smith\n,Site:,Oslo\n,1,2\n,3,4\n", null, ""),
-                Arguments.of("Lake survey,,\n,,\n" + LABELLED_ROWS, "1", ""),
-                Arguments.of("Lake survey;;\nOslo;;\n\na;1;2\nb;3;4\n", "1", ""),
-                Arguments.of("Results,\ns1,1\ns2,2\ns3,3\ns4,4\n", "1", ""),
+                Arguments.of("Sample:,Glass\nEnergy,Counts\n" + ROWS, null, "Energy,Counts"),
+                Arguments.of("Operator:,Smith\n[Data]\nnm,Abs\n" + ROWS, null, "nm,Abs"),
                 Arguments.of("# exported,,\nname,x,y\n,,\n" + LABELLED_ROWS, "name", "x,y"),
                 // Headers that resemble metadata
                 Arguments.of("site,depth\n" + ROWS, null, "site,depth"),
@@ -103,6 +102,14 @@ class OrdinaryTextTest {
                 Arguments.of("site,Oslo,Bergen\nelement,Fe,Zn\n0.5,1.5,2.5\n", null, "two lines"),
                 Arguments.of("# force,viscosity,temperature\nN,P,K\n1.5,2,3\n", null, "two lines"),
                 Arguments.of("Blank,,\ns1,1,2\ns2,3,4\ns3,5,6\n", "1", "has no value"),
+                Arguments.of("Blank,,\n\ns1,1,2\ns2,3,4\n", "1", "has no value"),
+                Arguments.of("spectra/blank,,\nspectra/s1,1,2\nspectra/s2,3,4\nspectra/s3,5,6\n", "1", "has no value"),
+                Arguments.of("Lake survey,,\n,,\n" + LABELLED_ROWS, "1", "title, delete it"),
+                Arguments.of("Lake survey;;\nOslo;;\n\na;1;2\nb;3;4\n", "1", "title, delete it"),
+                Arguments.of("Results,\ns1,1\ns2,2\ns3,3\ns4,4\n", "1", "title, delete it"),
+                Arguments.of("Operator,Smith\nMaterial,Glass\n" + SPECTRA, null, "two lines"),
+                Arguments.of("Instrument,Nanodrop\nMaterial,Glass\nNa,K\n" + ROWS, null, "two lines"),
+                Arguments.of("Operator,Smith\n" + SPECTRA, null, "is sorted"),
                 Arguments.of("Oslo,,\n,,\nBergen,1,2\n", "1", "has no value"),
                 Arguments.of("Blank,,\n,,\ns1,1,2\n,3,4\n", "1", "has no value"),
                 Arguments.of("Blank,,\n\ns1,1,2\n\ns2,3,4\n", "1", "has no value"),
@@ -111,7 +118,7 @@ class OrdinaryTextTest {
                 Arguments.of(",Results\n,\n16,10\n", null, "a title or a header"),
                 Arguments.of("Oslo 0,25\nBergen 1,5\n", "1", "--decimal-comma"),
                 Arguments.of("x y name\n  Oslo\n1 2 Bergen\n", "name", "has no value"),
-                Arguments.of("Results,,\n,,\nBlank,,\n" + LABELLED_ROWS, "1", "(line 3) has no value"),
+                Arguments.of("Results,,\n,,\nBlank,,\n" + LABELLED_ROWS, "1", "(line 1) has no value"),
                 Arguments.of("Annual report,,\nMemo,1,2\nA letter,3,4\nMemo,5,6\n", "1", "has no value"),
                 Arguments.of("# Oslo, Norway,\nname,x,y\n,,\n" + LABELLED_ROWS, "name", "only empty fields"),
                 Arguments.of(",Results\n1.5,2.5\n", null, "a title or a header"),
@@ -263,6 +270,7 @@ class OrdinaryTextTest {
     }
 
     @Test
+    @ExpectedToFail("K218: a padded title has the form of a labelled row without values")
     void skipsPaddedTitleWithoutAHeader() throws IOException {
         Path file = Files.writeString(directory.resolve("a.csv"), "Glass,,\n,,\n" + LABELLED_ROWS);
 
