@@ -23,6 +23,11 @@
 | `Glass,,` above labelled rows | The sample `Glass` without values | Delete the line |
 | `Report,,,Page one` above `x,y,x,y`; `Size,,Mass,` above `v,v,v,v` | Merged cells, whose order can change between files | `--header=false` |
 | `Glass,Oslo` above the names | A header above unknown units | `--vector-column` |
+| Left-aligned headerless integers, `425   ,460` | Decimal commas without a leading zero, between spaces | `--decimal-comma=false` |
+| An indented header above rows that end in a space | An unnamed index and an empty last column | Remove the spaces |
+| A row of at least eight integers that equals the header, as a ranking can | Concatenated files ([K234](K234-repeated-numeric-header.md)) | Rename the columns |
+
+An independent model tester (readers) found the last three, which have expected-failure tests too.
 
 **Failed attempts.** A known key with fractions below it took the header `site,depth` above `mm,kg` or `NTU,PSU` for metadata in 22 generated files.
 [K217](K217-relaxed-text-checks.md) lists earlier exemptions that misread their twins, and [K250](K250-relaxed-titles.md) one for padded titles.

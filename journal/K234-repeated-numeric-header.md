@@ -8,6 +8,9 @@
 
 **Fix.** `RepeatedHeaderCheck` refuses a row with the text of the header, if that has a word, an empty index field or at least eight fields, or if all other sampled rows have a fraction.
 
+An independent model tester (readers) found another form. Without `--header`, an early repetition hid a header of wavelengths, so `NumericHeaderCheck` now omits repeated rows if most are
+distinct (`refusesRepeatedWavelengthsWithoutAnOption`).
+
 **Rejected.** Refusing every equal row, since `0,1` is both pandas' header and an ordinary row of flags.
 
 **Cost.** One string comparison per row of a file with such a header.

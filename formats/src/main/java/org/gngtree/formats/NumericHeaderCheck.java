@@ -26,12 +26,18 @@ final class NumericHeaderCheck {
         if (rows.size() >= MIN_ROW_COUNT
                 && rows.size() * vectorIndexes.length >= MIN_VALUE_COUNT
                 && (vectorIndexes.length >= MIN_COLUMN_COUNT || rows.getFirst().equals(List.of("0")))
-                && startsWithHeader(rows, vectorIndexes)) {
+                && startsWithHeader(omitRepetitions(rows), vectorIndexes)) {
             throw new InvalidVectorFileException(
                     location,
                     0,
                     "is sorted and unlike the other rows, so it can be a header or a vector; pass --header=true or --header=false");
         }
+    }
+
+    /** Omits the repetitions of the first row, which concatenated files have, if most other {@code rows} are distinct. */
+    private static List<List<String>> omitRepetitions(List<List<String>> rows) {
+        List<List<String>> distinctRows = rows.stream().distinct().toList();
+        return distinctRows.size() >= MIN_ROW_COUNT && 2 * distinctRows.size() > rows.size() ? distinctRows : rows;
     }
 
     /** Checks a file whose header can also be a title, above the real one. */

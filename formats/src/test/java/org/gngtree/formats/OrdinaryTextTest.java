@@ -243,6 +243,7 @@ class OrdinaryTextTest {
             strings = {
                 ",0,1\n0,5,6\n",
                 "\ufeff,0,1\n0,5,6\n",
+                "\ufeff\"\",0,1\n0,5,6\n",
                 "0,1\n0.5,2\n",
                 "400,410\n0.5,0.25\n",
                 "0,1,2,3,4,5,6,7\n9,9,4,1,8,2,0,3\n"
@@ -261,6 +262,42 @@ class OrdinaryTextTest {
 
         assertThat(SampleRows.readValues(file, new ReadOptions(List.of(), List.of(), null, true, null)))
                 .containsExactly(0, 1, 1, 1);
+    }
+
+    @Test
+    void refusesRepeatedWavelengthsWithoutAnOption() {
+        String header = "400,410,420,430\n";
+        String text = header + "0.1,0.2,0.3,0.4\n0.5,0.6,0.7,0.8\n" + header + "0.2,0.3,0.4,0.5\n0.6,0.7,0.8,0.9\n";
+
+        assertThatThrownBy(() -> openText(text, null)).hasMessageContaining("is sorted");
+    }
+
+    @Test
+    void readsRepeatedRowsOfFlags() throws IOException {
+        assertThat(openText("1,0\n0,1\n".repeat(10), null).getRowCount()).isEqualTo(20);
+    }
+
+    @Test
+    @ExpectedToFail("K218: left-aligned integers have the form of decimal commas between spaces")
+    void readsLeftAlignedIntegers() throws IOException {
+        assertThat(SampleRows.readValues(openText("425   ,460\n38    ,679\n", null)))
+                .containsExactly(425, 460, 38, 679);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K218: an indented header above trailing spaces has the form of an unnamed index and an empty column")
+    void readsTrailingSpacesBelowAnIndentedHeader() throws IOException {
+        assertThat(SampleRows.readValues(openText(" x y\n1.5 2.5 \n", null))).containsExactly(1.5f, 2.5f);
+    }
+
+    @Test
+    @ExpectedToFail("K218: a ranking of eight columns can equal the default header")
+    void readsRankingThatEqualsTheHeader() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "0,1,2,3,4,5,6,7\n1,0,3,2,5,4,7,6\n".repeat(2));
+
+        assertThat(SampleRows.readValues(file, new ReadOptions(List.of(), List.of(), null, true, null)))
+                .hasSize(24);
     }
 
     @Test
