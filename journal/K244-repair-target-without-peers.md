@@ -1,6 +1,6 @@
 # K244: a live worker that could not reach its peers stalled repair
 
-**Found by** an independent model tester (core). **Fixed.**
+**Found by** an independent model tester (core). **Fixed, except for a file with one replica.**
 
 **Symptom.** One worker reached the coordinator but no other worker. The files assigned to it stayed under-replicated, and no worker deleted a retired version's row files.
 In the simulation, a drain never ended either, and a lost chunk was not restored if that worker was its first replica.
@@ -19,4 +19,7 @@ another worker, and the deletion of row files does not wait for it. As before, a
 
 **Cost.** Each such target delays a file's repair by a minute. A single fetch that takes longer causes a surplus copy. Repair still waits if a file has one confirmed replica and both of its targets are isolated.
 
-**Tests.** `UnreachablePeersTest`.
+**Regression,** found by an independent model tester (cluster). After a healed partition, the failure count kept selecting a restorer that was no replica of the partial chunk. Each attempt then added a replica, which made
+the others unconfirmed, so no row file was released and a drain never ended. The count now returns to 0 once a connected restorer is the first candidate.
+
+**Tests.** `UnreachablePeersTest`. Its `lastReplicaIsCopiedAlthoughBothTargetsAreIsolated` is expected to fail.

@@ -11,6 +11,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One worker reaches the coordinators, and so stays alive, but reaches no other worker. */
 class UnreachablePeersTest {
@@ -95,6 +96,70 @@ class UnreachablePeersTest {
                     () -> scripted.cluster.hasIntactFile(holders.getLast().getName(), chunk.name())
                             ? null
                             : chunk.name() + " is lost");
+        });
+    }
+
+    /** The attempts during the partition move the restoration to a worker that is no replica of the partial chunk. */
+    @ParameterizedTest(name = "{0} attempts start during the partition")
+    @ValueSource(ints = {4, 5, 6})
+    void drainEndsWithAPartialChunkAfterAPartitionHasHealed(int attemptCount) {
+        RowFileScenario scenario = new RowFileScenario();
+        ScriptedCluster scripted = scenario.scripted;
+        scripted.runUnchecked(() -> {
+            scripted.importer.uploadDistinctRows(RowFileScenario.ROW_COUNT);
+            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+            Blob chunk = scripted.findFirstChunk();
+            SimulatedNode drained = scripted.cluster
+                    .listNodes(node -> node.isWorker() && !chunk.replicas().contains(node.getName()))
+                    .getFirst();
+            scenario.listRowFiles().keySet().stream()
+                    .filter(name -> !scripted.cluster.hasIntactFile(drained.getName(), name))
+                    .forEach(scenario::destroyFile);
+            scenario.destroyFile(chunk.name());
+            assertThat(scripted.client
+                            .callWithRetries("verify", api -> api.verifyVersion(scripted.dataset.getName(), null))
+                            .valid())
+                    .isFalse();
+            Runnable healPartition = scripted.cluster
+                    .getNetwork()
+                    .addPartition((source, target) -> !source.equals(target)
+                            && scripted.cluster.getNode(source).isWorker()
+                            && scripted.cluster.getNode(target).isWorker());
+            scenario.takeCallCount("repair.restore");
+            scripted.convergence.waitUntilResolved(
+                    "restoration-is-repeated",
+                    () -> scenario.getCallCount("repair.restore") < attemptCount ? "too few attempts" : null);
+            healPartition.run();
+
+            scripted.client.runWithRetries("drain", api -> api.setDraining(drained.getName(), true, null));
+
+            scripted.convergence.awaitDrain(drained.getName());
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K244: a fetch from a single source never counts as stalled")
+    void lastReplicaIsCopiedAlthoughBothTargetsAreIsolated() {
+        ScriptedCluster scripted = new ScriptedCluster(4, 1);
+        scripted.runUnchecked(() -> {
+            scripted.importer.uploadDistinctRows(5000);
+            Blob chunk = scripted.findFirstChunk();
+            for (SimulatedNode holder : scripted.listHolders(chunk).subList(1, 3)) {
+                holder.getMachine().killProcess();
+                holder.getMachine().getDisk().destroyFile(chunk.name());
+                isolateFromWorkers(scripted, holder);
+                scripted.cluster.startNode(holder);
+            }
+
+            scripted.convergence.waitUntilResolved(
+                    "replica-is-copied",
+                    () -> scripted.cluster
+                                            .listNodes(node ->
+                                                    node.getMachine().getDisk().hasIntactFile(chunk.name()))
+                                            .size()
+                                    > 1
+                            ? null
+                            : chunk.name() + " has one copy");
         });
     }
 

@@ -75,11 +75,15 @@ final class ChunkRepair {
                 LOG.warn("Chunk {} had no intact replica, and is restored on {}", name, restorer);
                 loss = null;
             } else {
+                commitPartialChunk(name, result.blob(), restorer);
                 // A restorer that reaches at most half of the live workers is the likely cause of the missing rows.
                 if (2 * result.searches().size() <= liveWorkers.size()) {
                     failureCount++;
+                } else if (PartialChunks.findBlob(leadership.getCatalog(), name).stream()
+                        .anyMatch(partial -> partial.replicas().indexOf(restorer) == 0)) {
+                    // It is the first candidate now. Each new restorer makes all replicas unconfirmed.
+                    failureCount = 0;
                 }
-                commitPartialChunk(name, result.blob(), restorer);
                 recordLoss(lost, result, attemptNanoTime);
             }
             return result.searches();
