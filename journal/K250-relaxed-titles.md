@@ -10,5 +10,6 @@
 | `Sample:,Glass` above `Energy,Counts` named the axes, so a reordered query got wrong neighbours; in no release | The header resembled units | A known key with a colon is discarded before units are |
 
 **Cost.** A padded title above labelled rows without a header is refused, and so is `Operator,Smith` above `Width,Height`.
+Of 10,964 generated layouts that 0.3.0 reads rightly, 116 more are refused; of 6,598 such files of tools, none.
 
 **Tests.** `OrdinaryTextTest.refusesAmbiguousFile` and `readsValuesAndNames`.
