@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
+import org.gngtree.cli.ingest.SkippedImports;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.storage.AllowedSources;
+import org.gngtree.formats.storage.InputFile;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,13 +59,22 @@ final class ImportCommand implements Callable<Integer> {
                             "\ngngtree: interrupted; run the same command again to finish the import without duplicating rows"));
             Runtime.getRuntime().addShutdownHook(notice);
             FileImport.Result result;
+            List<Long> repeatedIds;
             try {
-                result = fileImport.importFiles(input.listFiles(locations, console));
+                List<InputFile> inputs = input.listFiles(locations, console);
+                result = fileImport.importFiles(inputs);
+                repeatedIds =
+                        skipsImported ? SkippedImports.findImportIds(client.listFiles(dataset), inputs) : List.of();
                 console.printResult(result.status());
             } finally {
                 Runtime.getRuntime().removeShutdownHook(notice);
             }
             fileImport.acknowledgeResult(result);
+            for (Long importId : repeatedIds) {
+                if (!importId.equals(result.importId())) {
+                    fileImport.acknowledgeResult(new FileImport.Result(result.status(), importId));
+                }
+            }
         }
         return CommandLine.ExitCode.OK;
     }

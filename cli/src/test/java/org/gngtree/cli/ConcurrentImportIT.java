@@ -168,13 +168,59 @@ class ConcurrentImportIT extends ImportFixture {
     }
 
     @Test
-    @ExpectedToFail("K232: a repetition that skips all files does not acknowledge their interrupted import")
     void repetitionWithSkipImportedAcknowledgesTheImport() throws IOException {
         Path file = writeFile("1.csv", "1.5,2.5\n");
         importInputs(List.of(LocalFile.describeFile(file)), true);
         assertRowCount(importNewFiles(), 1);
 
         assertRowCount(runImport(file), 2);
+    }
+
+    @Test
+    void skipImportedDoesNotAcknowledgeACommandWithoutThatOption() throws IOException {
+        Path file = writeFile("1.csv", "1.5,2.5\n");
+        importWithoutAcknowledgement(file);
+        assertRowCount(importNewFiles(), 1);
+
+        assertRowCount(runImport(file), 1);
+    }
+
+    @Test
+    void skipImportedAcknowledgesAnImportOnlyWithAllItsFiles() throws IOException {
+        Path first = writeFile("1.csv", "1.5,2.5\n");
+        Path second = writeFile("2.csv", "3.5,4.5\n");
+        importInputs(List.of(LocalFile.describeFile(first), LocalFile.describeFile(second)), true);
+        try (GngTreeClient client = createClient()) {
+            assertRowCount(runImport(first, "--skip-imported"), 2);
+            assertThat(client.listFiles(dataset)).allMatch(file -> file.unacknowledgedImportId() != null);
+
+            writeFile("3.csv", "5.5,6.5\n");
+            assertRowCount(importNewFiles(), 3);
+            assertThat(client.listFiles(dataset)).allMatch(file -> file.unacknowledgedImportId() == null);
+        }
+    }
+
+    /** The first of three commands commits the file. The other two share a second import, which one aborts. */
+    @Test
+    @ExpectedToFail("K227: a command reports that an identical one has aborted their shared import")
+    void fileIsSkippedAfterAnIdenticalCommandAbortsTheSharedImport() throws IOException {
+        Path file = writeFile("1.csv", formatRows(0, 100));
+        try (GngTreeClient client = createClient()) {
+            InputFile input = new DelegatingFile(LocalFile.describeFile(file), file.toString()) {
+                @Override
+                public SeekableByteChannel openChannel() throws IOException {
+                    client.listImports().stream()
+                            .filter(open -> open.dataset().equals(dataset))
+                            .forEach(open -> {
+                                assertRowCount(runImport(file), 100);
+                                client.abortImport(open.id());
+                            });
+                    return super.openChannel();
+                }
+            };
+
+            assertThat(importInputs(List.of(input), true).status().rowCount()).isEqualTo(100);
+        }
     }
 
     @Test

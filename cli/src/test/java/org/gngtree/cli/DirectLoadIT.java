@@ -17,6 +17,7 @@ import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The workers check the files of a {@code load} request that no command has inspected. */
 class DirectLoadIT extends ImportFixture {
@@ -45,6 +46,30 @@ class DirectLoadIT extends ImportFixture {
             client.commitImport(importId, 2);
             assertThat(client.getRow(dataset, 1).vector()).containsExactly(3.5f, 4.5f);
         }
+    }
+
+    @Test
+    @ExpectedToFail("K230: a first file without column names makes a load read all tables by position")
+    void tablesAfterAHeaderlessFileAreReadInOneColumnOrder() throws IOException {
+        long importId = loadFiles(
+                2,
+                1,
+                writeFile("0.csv", "0.5,1.5\n"),
+                writeFile("1.csv", "x,y\n1.5,2.5\n"),
+                writeFile("2.csv", "y,x\n4.5,3.5\n"));
+
+        try (GngTreeClient client = createClient()) {
+            client.commitImport(importId, 3);
+            assertThat(client.getRow(dataset, 2).vector()).containsExactly(3.5f, 4.5f);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("K230: a load does not open a file with a row_count of 0")
+    void wrongRowCountOfZeroIsRefused() throws IOException {
+        Path path = writeFile("1.csv", formatRows(0, 3));
+
+        assertThatThrownBy(() -> loadFiles(2, 0, path)).hasMessageContaining("row_count");
     }
 
     private long loadFiles(int dimension, long rowCount, Path... paths) {

@@ -36,7 +36,7 @@ import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.DatasetCommands;
 import org.gngtree.cluster.catalog.ImportCommands;
-import org.gngtree.cluster.catalog.InputFile;
+import org.gngtree.cluster.catalog.ImportedFiles;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.RequestCommands;
 import org.gngtree.cluster.catalog.Schedule;
@@ -208,9 +208,7 @@ final class NodeApi implements ClusterApi {
 
     @Override
     public List<ImportedFile> listFiles(String dataset) {
-        return catalogClient.readLatest().requireDataset(dataset).input().files().stream()
-                .map(InputFile::toStatus)
-                .toList();
+        return ImportedFiles.listFiles(catalogClient.readLatest(), dataset);
     }
 
     @Override
