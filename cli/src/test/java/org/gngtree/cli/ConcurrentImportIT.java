@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command checks its files against those that another command commits while it runs. */
 class ConcurrentImportIT extends ImportFixture {
@@ -202,7 +201,6 @@ class ConcurrentImportIT extends ImportFixture {
 
     /** The first of three commands commits the file. The other two share a second import, which one aborts. */
     @Test
-    @ExpectedToFail("K227: a command reports that an identical one has aborted their shared import")
     void fileIsSkippedAfterAnIdenticalCommandAbortsTheSharedImport() throws IOException {
         Path file = writeFile("1.csv", formatRows(0, 100));
         try (GngTreeClient client = createClient()) {

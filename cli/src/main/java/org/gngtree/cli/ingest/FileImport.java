@@ -175,7 +175,14 @@ public final class FileImport {
                     existing,
                     lastFileId,
                     newRows);
-            result = appendFiles(files, fingerprints, lastFileId, validatorFactory);
+            try {
+                result = appendFiles(files, fingerprints, lastFileId, validatorFactory);
+            } catch (ApiException failure) {
+                SkippedImports.rethrowUnlessRedundant(
+                        failure, files, () -> new KnownFiles(listIdentities(findDataset()), fingerprints));
+                console.printMessage("another command has meanwhile imported the new files; nothing was appended");
+                result = new Result(client.getDataset(settings.dataset()), null);
+            }
         }
         selection.getMessages().forEach(console::printMessage);
         return result;

@@ -6,9 +6,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.gngtree.api.ImportedFile;
+import java.util.function.Supplier;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.storage.InputFile;
 
-/** Finds the interrupted imports that a {@code --skip-imported} command repeats. See journal/K232-skipped-acknowledgement.md. */
+/** Recognizes the interrupted or concurrent imports that a {@code --skip-imported} command repeats. See journal/K232-skipped-acknowledgement.md. */
 public final class SkippedImports {
     private SkippedImports() {}
 
@@ -26,5 +30,22 @@ public final class SkippedImports {
                 .filter(Map.Entry::getValue)
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /**
+     * Throws {@code failure} unless it reports an abort and the dataset holds all {@code files}. Identical commands share an
+     * import, which the first one to find its files in the dataset aborts.
+     */
+    static void rethrowUnlessRedundant(ApiException failure, VectorFiles files, Supplier<KnownFiles> readKnownFiles) {
+        if (failure.getCode() != ErrorCode.CONFLICT
+                || !String.valueOf(failure.getMessage()).endsWith("is already aborted")) {
+            throw failure;
+        }
+        KnownFiles knownFiles = readKnownFiles.get();
+        if (files.getFiles().stream()
+                .map(file -> knownFiles.findByFingerprint(file.input()))
+                .anyMatch(known -> known.isEmpty() || known.get().removed())) {
+            throw failure;
+        }
     }
 }

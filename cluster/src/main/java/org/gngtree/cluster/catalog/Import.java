@@ -94,12 +94,16 @@ public record Import(
     }
 
     Import closeAs(State finalState, @Nullable String reason, @Nullable Integer chunkCount) {
+        // ImportedFiles needs allowsDuplicates until the acknowledgement.
+        SourceFiles keptFiles = finalState == State.COMMITTED && chunkCount != null
+                ? new SourceFiles(TreePMap.empty(), files.allowsDuplicates())
+                : SourceFiles.NONE;
         return new Import(
                 id,
                 dataset,
                 dimension,
                 maxChunkRowCount,
-                SourceFiles.NONE,
+                keptFiles,
                 finalState,
                 TreePMap.empty(),
                 TreePMap.empty(),

@@ -250,27 +250,8 @@ public final class ImportCommands {
                 dataset.input().checkLaterFiles(openImport, lastFileId);
             }
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
-            editor.putImport(isChecked ? closeChecked(openImport) : openImport.closeAs(Import.State.COMMITTED, null));
+            editor.putImport(openImport.closeAs(Import.State.COMMITTED, null, isChecked ? chunkCount : null));
             return 0;
-        }
-
-        /** Keeps {@code allowsDuplicates} until the acknowledgement, for {@link ImportedFiles}. */
-        private Import closeChecked(Import openImport) {
-            Import closed = openImport.closeAs(Import.State.COMMITTED, null, chunkCount);
-            Import.SourceFiles files = new Import.SourceFiles(
-                    closed.files().fingerprints(), openImport.files().allowsDuplicates());
-            return new Import(
-                    closed.id(),
-                    closed.dataset(),
-                    closed.dimension(),
-                    closed.maxChunkRowCount(),
-                    files,
-                    closed.state(),
-                    closed.chunks(),
-                    closed.labels(),
-                    closed.options(),
-                    closed.abortReason(),
-                    closed.committedChunkCount());
         }
     }
 
