@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import org.gngtree.api.ImportedFile;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.storage.InputFile;
 
