@@ -99,7 +99,10 @@ final class CsvHeader {
         List<Integer> remaining =
                 preferMatches(candidates, index -> sample.getNames(index).size() == columnCount);
         remaining = preferMatches(
-                remaining, index -> index == candidates.getFirst() || !arePartialUnits(sample.getNames(index)));
+                remaining,
+                index -> !arePartialUnits(sample.getNames(index))
+                        || candidates.stream()
+                                .allMatch(other -> other >= index || TitleLines.hasMetadataKey(sample, other, index)));
         remaining = preferMatches(remaining, index -> hasDistinctNames(sample.getNames(index)));
         remaining = preferMatches(
                 remaining,

@@ -109,6 +109,7 @@ class OrdinaryTextTest {
                 Arguments.of("Results,\ns1,1\ns2,2\ns3,3\ns4,4\n", "1", "title, delete it"),
                 Arguments.of("Operator,Smith\nMaterial,Glass\n" + SPECTRA, null, "two lines"),
                 Arguments.of("Instrument,Nanodrop\nMaterial,Glass\nNa,K\n" + ROWS, null, "two lines"),
+                Arguments.of("Sample:,Glass\n,Counts\n0.5,1.5\n0.25,2.5\n", null, "two lines"),
                 Arguments.of("Operator,Smith\n" + SPECTRA, null, "is sorted"),
                 Arguments.of("Oslo,,\n,,\nBergen,1,2\n", "1", "has no value"),
                 Arguments.of("Blank,,\n,,\ns1,1,2\n,3,4\n", "1", "has no value"),
