@@ -14,12 +14,12 @@ instead of three quarters if the common samples have the same order and most row
 **Regression,** found by an independent model tester (imports). Copies with 3 of 100 dense rows edited, or 250 of 5,000 beside a constant column, were appended. Both relaxations now need repeated values
 on an axis that varies (`copyWithAdjacentEditedRowsIsRefused`). A copy with 2 of 30 rows edited was appended with or without them; K5 has its fix.
 
-**Second regression,** found by an independent model tester (readers). That rule read only 1,024 rows, so a signal that starts with more zeros counted as constant, and its file was refused. Such an axis now counts
-if a later row differs from both adjacent rows (`sparseSignalsThatStartWithManyZerosAreAppended`), which parses a suspected copy once more. Any later change would not do: it would also relax the check for a dense file with a batch number
-(`editedCopyWithAPiecewiseConstantAxisIsRefused`). So a signal that starts as late and has only steps is still refused at three quarters.
+**Failed attempt.** An independent model tester (readers) found that this rule reads only 1,024 rows, so a signal that starts with more zeros counts as constant, and its file is refused at three quarters.
+Counting such an axis if any later row differed from both adjacent rows fixed that. But another tester then had an edited copy of a dense table appended, because of one late value in a flag column
+(`editedCopyWithAPiecewiseConstantAxisIsRefused`). Duplicate rows are worse than a refusal, so the change was undone.
 
 **What remains.** Two days with one peak each have the same bytes as a file and its copy with two corrected rows. A much shorter day resembles a filtered copy. Any threshold has files on both sides,
 and a refusal is safer than duplicate rows.
 
 **Tests.** In `OverlappingFileIT`: `sortedFilesWithSimilarRunLengthsAreAppended`, `sparseSignalsOnAFixedAxisAreAppended`, `denseCopyWithEveryTenthRowEditedIsRefused` and `filteredCopyIsRefused`.
-`signalsWithOnePeakEachAreAppended` is expected to fail.
+`signalsWithOnePeakEachAreAppended` and `sparseSignalsThatStartWithManyZerosAreAppended` are expected to fail.

@@ -104,6 +104,7 @@ class OverlappingFileIT extends ImportFixture {
     }
 
     @Test
+    @ExpectedToFail("K219: an axis that is constant in the first 1,024 rows does not make a file sparse")
     void sparseSignalsThatStartWithManyZerosAreAppended() throws IOException {
         Random random = new Random(1);
         for (int day = 1; day <= 2; day++) {
@@ -118,12 +119,14 @@ class OverlappingFileIT extends ImportFixture {
         assertRowCount(importNewFiles(), 2 * 8640);
     }
 
-    @Test
-    void editedCopyWithAPiecewiseConstantAxisIsRefused() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void editedCopyWithAPiecewiseConstantAxisIsRefused(boolean isFlag) throws IOException {
         for (int version = 1; version <= 2; version++) {
             StringBuilder rows = new StringBuilder();
             for (int row = 0; row < 5000; row++) {
-                rows.append(row + ".5," + (row % 10 == 5 ? row * version : row) + ".25," + row / 2000 + ".5\n");
+                int lastValue = isFlag ? (row == 3000 ? 1 : 0) : row / 2000;
+                rows.append(row + ".5," + (row % 10 == 5 ? row * version : row) + ".25," + lastValue + ".5\n");
             }
             writeFile(version + ".csv", rows.toString());
         }

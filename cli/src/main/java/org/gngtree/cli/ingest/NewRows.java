@@ -32,47 +32,24 @@ final class NewRows implements AutoCloseable {
     record HashedFile(VectorFile file, MemorySegment hashes) {
         /**
          * Returns whether most of the first rows repeat a value of the previous row, as in a sorted file or a sparse signal.
-         * An axis that is constant in those rows counts only if no axis varies, or if it has a signal later.
+         * Constant axes count only if no axis varies.
          */
         boolean hasRepeatedValues() throws IOException {
             int rowCount = (int) Math.min(file.rowCount(), BATCH_ROW_COUNT);
             int dimension = file.dimension();
             float[] values = StoredRows.readRows(file, 0, rowCount).values();
             IntPredicate isRepeated = index -> Float.compare(values[index], values[index - dimension]) == 0;
-            IntPredicate isConstant = axis -> IntStream.range(1, rowCount)
-                    .map(row -> row * dimension + axis)
-                    .allMatch(isRepeated);
-            int[] constantAxes =
-                    IntStream.range(0, dimension).filter(isConstant).toArray();
-            int[] varyingAxes =
-                    IntStream.range(0, dimension).filter(isConstant.negate()).toArray();
+            int[] varyingAxes = IntStream.range(0, dimension)
+                    .filter(axis -> !IntStream.range(1, rowCount)
+                            .map(row -> row * dimension + axis)
+                            .allMatch(isRepeated))
+                    .toArray();
             long repeatingRowCount = IntStream.range(1, rowCount)
                     .filter(row -> IntStream.of(varyingAxes)
                             .map(axis -> row * dimension + axis)
                             .anyMatch(isRepeated))
                     .count();
-            return varyingAxes.length == 0
-                    || repeatingRowCount > rowCount / 2
-                    || (constantAxes.length > 0 && hasSignal(constantAxes));
-        }
-
-        /** Returns whether a row differs from both adjacent rows on one of {@code axes}, which a piecewise constant axis never does. */
-        private boolean hasSignal(int[] axes) throws IOException {
-            int dimension = file.dimension();
-            try (VectorFile.RowCursor cursor = file.openCursor()) {
-                for (long firstRow = 0; firstRow < countHashes(); firstRow += BATCH_ROW_COUNT) {
-                    int rowCount = (int) Math.min(BATCH_ROW_COUNT, countHashes() - firstRow);
-                    float[] values = RowRange.readRows(cursor, firstRow, rowCount, dimension)
-                            .values();
-                    IntPredicate isChanged = index -> Float.compare(values[index], values[index - dimension]) != 0;
-                    if (IntStream.range(1, rowCount - 1)
-                            .flatMap(row -> IntStream.of(axes).map(axis -> row * dimension + axis))
-                            .anyMatch(index -> isChanged.test(index) && isChanged.test(index + dimension))) {
-                        return true;
-                    }
-                }
-            }
-            return false;
+            return varyingAxes.length == 0 || repeatingRowCount > rowCount / 2;
         }
 
         long countHashes() {
