@@ -14,4 +14,11 @@ so at least twelve later probes, each with its own fsync, finish before an opera
 
 **Cost.** As for K200, one hung call takes its whole worker out until it returns. So does a deletion that takes over 60 s. A hung fsync of a 1 GiB file is noticed only after 18 minutes.
 
+A cluster of up to three workers has no other worker for the replicas, so imports get 503 and builds wait until the call returns or the worker restarts. With one worker, `verify` gets 503 too.
+An independent model tester (disks) showed this with one and with three workers, for the fsync of an abandoned upload. Before the fix, all three continued under that fault.
+Not tried: a repair pass that stops waiting for an overdue fetch, while its worker stays alive.
+
+**Directory calls,** found by the same tester. One hung listing of `blobs` stalled repair, another worker's drain and deletions, without a warning. Listings and free space queries are now recorded too, with the timeout of 60 s.
+
 **Tests.** `FailedDiskTest.replacesAReplicaIfOneWriteOfItsRepairHangs` fails without the fix. `MonitoredDiskTest.timeoutOfAnFsyncGrowsWithTheFileSize` guards against false alarms.
+`FailedDiskTest.replacesAReplicaIfAListingOfItsDirectoryHangs` and `MonitoredDiskTest.recordsListingsAndFreeSpaceQueriesUntilTheyReturn` cover the directory calls.

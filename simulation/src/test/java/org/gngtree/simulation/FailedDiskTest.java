@@ -8,6 +8,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
@@ -27,6 +29,7 @@ import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of a worker fails while its process keeps sending heartbeats. Its replica must be recreated elsewhere. */
 class FailedDiskTest {
@@ -154,6 +157,30 @@ class FailedDiskTest {
                     .isEmpty();
             failingMethods.clear();
         });
+    }
+
+    @Test
+    void replacesAReplicaIfAListingOfItsDirectoryHangs() {
+        scripted.runScenario(() -> {
+            importChunk();
+            hangsInsteadOfFailing = true;
+            failingMethods.add("listFiles");
+            // A change of the catalog starts a listing.
+            scripted.client.runWithRetries("retention", api -> api.setRetention(scripted.dataset.getName(), 1, "key"));
+            checkReplicaIsReplaced();
+            scripted.convergence.awaitNodes();
+        });
+    }
+
+    @Test
+    void knnScansOfOneHungChunkLeaveMemoryForOtherScans() {
+        checkScanSucceedsAfterHungScans(QueryRequest.createKnn(new float[2], 1));
+    }
+
+    @Test
+    @ExpectedToFail("K238: each scan that waits for a hung chunk keeps its memory reservation")
+    void radiusScansOfOneHungChunkLeaveMemoryForOtherScans() {
+        checkScanSucceedsAfterHungScans(QueryRequest.createRadius(new float[2], 0.1));
     }
 
     /** The first chunk precedes the corrupt one in a pass, and reads of a build block all background threads. */
@@ -338,6 +365,34 @@ class FailedDiskTest {
                             : "no file remains");
             failingMethods.clear();
             scripted.convergence.awaitStorage();
+        });
+    }
+
+    /** Only version 2 contains the hung chunk, and only one worker remains. */
+    private void checkScanSucceedsAfterHungScans(QueryRequest query) {
+        scripted.runUnchecked(() -> {
+            SimulatedNode holder = importChunk();
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            scripted.importer.uploadDistinctRows(100_000);
+            Blob largestChunk = scripted.cluster.getCommittedCatalog().blobs().values().stream()
+                    .filter(blob ->
+                            blob.name().contains("-chunk-") && blob.replicas().contains(failedWorker))
+                    .max(Comparator.comparingLong(Blob::size))
+                    .orElseThrow();
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            scripted.cluster
+                    .listNodes(node -> node.isWorker() && !node.equals(holder))
+                    .forEach(node -> node.getMachine().killProcess());
+            isFailingFile = largestChunk.name()::equals;
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            for (int scanIndex = 0; scanIndex < 40; scanIndex++) {
+                var _ = scripted.client.startTask(() -> scripted.queries.sendQuery(holder, query, true, 2));
+                scripted.client.sleep(Duration.ofSeconds(1));
+            }
+
+            assertThat(scripted.queries.sendQuery(holder, query.withVersion(1L), true, 0))
+                    .isEmpty();
         });
     }
 

@@ -163,6 +163,36 @@ class UnreachablePeersTest {
         });
     }
 
+    /** Both connected zones have a worker without the chunk. */
+    @Test
+    @ExpectedToFail("K244: repair tries the workers of a partitioned zone first, one per minute")
+    void thirdReplicaIsCopiedOutsideAPartitionedZone() {
+        ScriptedCluster scripted = new ScriptedCluster(6, 3);
+        scripted.runUnchecked(() -> {
+            scripted.importer.uploadDistinctRows(5000);
+            scripted.convergence.awaitStorage();
+            Blob chunk = scripted.findFirstChunk();
+            SimulatedNode lostHolder = scripted.listHolders(chunk).getFirst();
+            String zone = lostHolder.getDescriptor().zone();
+            for (int workerIndex = 0; workerIndex < 4; workerIndex++) {
+                scripted.cluster.addWorker(zone);
+            }
+            scripted.convergence.awaitNodes();
+            scripted.cluster
+                    .listNodes(node ->
+                            node.isWorker() && node.getDescriptor().zone().equals(zone))
+                    .forEach(worker -> isolateFromWorkers(scripted, worker));
+
+            lostHolder.getMachine().killProcess();
+            lostHolder.getMachine().getDisk().destroyFile(chunk.name());
+            scripted.client.sleep(REPAIR_DURATION);
+
+            assertThat(scripted.cluster.listNodes(
+                            node -> node.getMachine().getDisk().hasIntactFile(chunk.name())))
+                    .hasSize(3);
+        });
+    }
+
     private static String addIsolatedWorker(ScriptedCluster scripted, String zone) {
         scripted.cluster.addWorker(zone);
         SimulatedNode worker = scripted.cluster.getNodes().getLast();

@@ -91,14 +91,18 @@ public final class MonitoredDisk implements Disk {
         }
     }
 
-    @Override
-    public WritableFile createFile(String name) throws IOException {
-        long operationId = registerOperation("creation", name, WRITE_TIMEOUT_SECONDS);
+    private <T> T runMetadataOperation(String type, String name, Scheduler.Work<T> work) throws IOException {
+        long operationId = registerOperation(type, name, WRITE_TIMEOUT_SECONDS);
         try {
-            return new MonitoredFile(name, disk.createFile(name));
+            return work.run();
         } finally {
             operationsById.remove(operationId);
         }
+    }
+
+    @Override
+    public WritableFile createFile(String name) throws IOException {
+        return new MonitoredFile(name, runMetadataOperation("creation", name, () -> disk.createFile(name)));
     }
 
     @Override
@@ -113,7 +117,7 @@ public final class MonitoredDisk implements Disk {
 
     @Override
     public List<String> listFiles() throws IOException {
-        return disk.listFiles();
+        return runMetadataOperation("listing", "the directory", disk::listFiles);
     }
 
     @Override
@@ -123,7 +127,7 @@ public final class MonitoredDisk implements Disk {
 
     @Override
     public long getUsableBytes() throws IOException {
-        return disk.getUsableBytes();
+        return runMetadataOperation("free space query", "the directory", disk::getUsableBytes);
     }
 
     @Override

@@ -67,6 +67,17 @@ class MonitoredDiskTest {
     }
 
     @Test
+    void recordsListingsAndFreeSpaceQueriesUntilTheyReturn(@TempDir Path directory) throws IOException {
+        MonitoredDisk disk = new MonitoredDisk(new DirectoryDisk(directory));
+
+        assertThat(disk.listFiles()).isEmpty();
+        assertThat(disk.getUsableBytes()).isPositive();
+
+        assertThat(disk.getNextOperationId()).isEqualTo(2);
+        assertThat(disk.findOverdueOperation(Long.MAX_VALUE)).isEmpty();
+    }
+
+    @Test
     void recordsNeitherVisitorsNorFailedReads(@TempDir Path directory) throws IOException {
         Files.write(directory.resolve("file"), new byte[8]);
         MonitoredDisk disk = new MonitoredDisk(new DirectoryDisk(directory));
