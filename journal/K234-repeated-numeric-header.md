@@ -9,7 +9,7 @@
 **Fix.** `RepeatedHeaderCheck` refuses a row with the text of the header, if that has a word, an empty index field or at least eight fields, or if all other sampled rows have a fraction.
 
 An independent model tester (readers) found another form. Without `--header`, an early repetition hid a header of wavelengths, so `NumericHeaderCheck` now omits repeated rows if most are
-distinct (`refusesRepeatedWavelengthsWithoutAnOption`).
+distinct (`refusesRepeatedWavelengthsWithoutAnOption`). That refused a trajectory that rests at its start, as another tester found, so it does not apply if the first two rows are equal.
 
 **Rejected.** Refusing every equal row, since `0,1` is both pandas' header and an ordinary row of flags.
 

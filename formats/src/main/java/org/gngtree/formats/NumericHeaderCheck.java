@@ -36,6 +36,10 @@ final class NumericHeaderCheck {
 
     /** Omits the repetitions of the first row, which concatenated files have, if most other {@code rows} are distinct. */
     private static List<List<String>> omitRepetitions(List<List<String>> rows) {
+        // A header is followed by a row, not by its own repetition.
+        if (rows.getFirst().equals(rows.get(1))) {
+            return rows;
+        }
         List<List<String>> distinctRows = rows.stream().distinct().toList();
         return distinctRows.size() >= MIN_ROW_COUNT && 2 * distinctRows.size() > rows.size() ? distinctRows : rows;
     }

@@ -274,6 +274,16 @@ class OrdinaryTextTest {
     }
 
     @Test
+    void readsTrajectoryThatRepeatsItsFirstRow() throws IOException {
+        StringBuilder text = new StringBuilder("1,0\n".repeat(10));
+        for (int row = 1; row <= 200; row++) {
+            text.append((1 + Math.sin(row)) + "," + Math.cos(row) + "\n");
+        }
+
+        assertThat(openText(text.toString(), null).getRowCount()).isEqualTo(210);
+    }
+
+    @Test
     void readsRepeatedRowsOfFlags() throws IOException {
         assertThat(openText("1,0\n0,1\n".repeat(10), null).getRowCount()).isEqualTo(20);
     }
