@@ -19,6 +19,7 @@ An independent model tester (disks) showed this with one and with three workers,
 Not tried: a repair pass that stops waiting for an overdue fetch, while its worker stays alive.
 
 **Directory calls,** found by the same tester. One hung listing of `blobs` stalled repair, another worker's drain and deletions, without a warning. Listings and free space queries are now recorded too, with the timeout of 60 s.
+The tester's case kills one of five workers and drains another, so it still cannot finish: two workers remain for three replicas. With six workers it passes.
 
 **Tests.** `FailedDiskTest.replacesAReplicaIfOneWriteOfItsRepairHangs` fails without the fix. `MonitoredDiskTest.timeoutOfAnFsyncGrowsWithTheFileSize` guards against false alarms.
 `FailedDiskTest.replacesAReplicaIfAListingOfItsDirectoryHangs` and `MonitoredDiskTest.recordsListingsAndFreeSpaceQueriesUntilTheyReturn` cover the directory calls.

@@ -24,6 +24,7 @@ the others unconfirmed, so no row file was released and a drain never ended. The
 
 **A partitioned zone (open),** found by an independent model tester (cluster). The workers of one zone reached the coordinator and each other, but no other worker, and one of the four died. Its files stayed at two copies for 200 s,
 and had six after the partition healed. The stall detection is not enough here: `RepairTargets.findTargetInNewZone` prefers the missing zone even if the file has stalled replicas there, so repair tries one of its workers per minute.
-All of them stay listed and fetch later, so the surplus copies are a cost of this fix. Not tried: excluding a zone in which the file has a stalled replica.
+With eight workers in the zone, the files stayed at two copies for all 510 s, and had nine afterwards: by the code, the seventh target never counts as stalled, so no other zone is tried.
+All targets stay listed and fetch later, so the surplus copies are a cost of this fix. Not tried: excluding a zone in which the file has a stalled replica.
 
 **Tests.** `UnreachablePeersTest`. Its `lastReplicaIsCopiedAlthoughBothTargetsAreIsolated` and `thirdReplicaIsCopiedOutsideAPartitionedZone` are expected to fail.
