@@ -113,6 +113,36 @@ class VerifyTest {
         });
     }
 
+    @Test
+    void retryChecksTheNewVersionIfTheLatestIsRetiredMeanwhile() {
+        scripted.runUnchecked(() -> {
+            importUnindexedChunk();
+            new DatasetClient(scripted.cluster, scripted.dataset).setRetention(1);
+            Runnable removeDelay =
+                    scripted.cluster.getNetwork().delayCalls(_ -> true, "verify.files", Duration.ofSeconds(30));
+            CompletableFuture<Void> verification = scripted.client.startTask(() -> {
+                VerifyReport report = scripted.client.callWithRetries(
+                        "verify", api -> api.verifyVersion(scripted.dataset.getName(), null));
+                assertThat(report.version()).isEqualTo(2);
+                assertThat(report.valid()).isTrue();
+            });
+            scripted.client.sleep(Duration.ofSeconds(1));
+            Catalog catalog = scripted.cluster.getCommittedCatalog();
+            String indexName = catalog.getBuildKey(catalog.requireDataset(scripted.dataset.getName())
+                            .requireVersion(1L)
+                            .buildId())
+                    .getIndexName(0);
+
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            scripted.cluster
+                    .getNodes()
+                    .forEach(node -> node.getMachine().getDisk().destroyFile(indexName));
+            removeDelay.run();
+
+            verification.join();
+        });
+    }
+
     private Blob importUnindexedChunk() {
         scripted.importer.uploadFiles(1000, true);
         scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -133,7 +135,15 @@ public final class VersionVerifier {
         }
         // Files of a version that was retired in the meantime are legitimately gone.
         if (!problems.isEmpty()) {
-            node.catalogClient().readLatest().requireDataset(datasetName).requireVersion(version.number());
+            Dataset current = node.catalogClient().readLatest().requireDataset(datasetName);
+            if (number == null
+                    && current.versions().stream().noneMatch(retained -> retained.number() == version.number())) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "version " + version.number()
+                                + " was retired during its verification; repeat the request to verify the latest version");
+            }
+            current.requireVersion(version.number());
         }
         return new VerifyReport(
                 problems.isEmpty(),
