@@ -1,0 +1,177 @@
+package org.gngtree.core.attributes;
+
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the values of an {@link AttributeColumn}. A method that refuses a value throws an {@link
+ * InvalidValueException} and adds nothing. Not thread-safe.
+ */
+public final class ColumnBuilder {
+    private static final long MIN_EPOCH_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+    private static final long MAX_EPOCH_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+    private static final int INITIAL_CAPACITY = 16;
+    private static final int MAX_QUOTED_LENGTH = 64;
+
+    private final AttributeType type;
+    private final BitSet nullRows = new BitSet();
+    private long[] numbers = {};
+    private int[] offsets = {0};
+    private byte[] text = {};
+    private int rowCount;
+
+    public ColumnBuilder(AttributeType type) {
+        this.type = type;
+    }
+
+    public AttributeType getType() {
+        return type;
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the size of the values so far, without the null bits. */
+    public long countBytes() {
+        return type == AttributeType.STRING
+                ? (long) Integer.BYTES * rowCount + offsets[rowCount]
+                : (long) Long.BYTES * rowCount;
+    }
+
+    public void addNull() {
+        nullRows.set(rowCount);
+        if (type == AttributeType.STRING) {
+            appendText(text, 0, 0);
+        } else {
+            appendNumber(0);
+        }
+    }
+
+    public void addInteger(long value) {
+        if (type != AttributeType.INTEGER) {
+            throw createTypeError(value);
+        }
+        appendNumber(value);
+    }
+
+    /** Adds the date that is {@code epochDay} days after 1970-01-01. */
+    public void addDate(long epochDay) {
+        if (epochDay < MIN_EPOCH_DAY || epochDay > MAX_EPOCH_DAY) {
+            throw new InvalidValueException("is a date outside the years 1 to 9999");
+        }
+        if (type != AttributeType.DATE) {
+            throw createTypeError(LocalDate.ofEpochDay(epochDay));
+        }
+        appendNumber(epochDay);
+    }
+
+    /** Adds a string unchanged, or parses a decimal integer or a date of the form YYYY-MM-DD, by the column's type. */
+    public void addText(String value) {
+        try {
+            switch (type) {
+                case STRING -> appendString(value);
+                case INTEGER -> appendNumber(Long.parseLong(value));
+                case DATE -> addDate(LocalDate.parse(value).toEpochDay());
+            }
+        } catch (NumberFormatException | DateTimeParseException _) {
+            throw createTypeError(value);
+        }
+    }
+
+    /** Adds null, a boxed integer, a {@link LocalDate}, or a {@link String} as {@link #addText} does. */
+    public void addValue(@Nullable Object value) {
+        switch (value) {
+            case null -> addNull();
+            case String string -> addText(string);
+            case Long _, Integer _, Short _, Byte _ -> addInteger(((Number) value).longValue());
+            case LocalDate date -> addDate(date.toEpochDay());
+            default -> throw createTypeError(value);
+        }
+    }
+
+    /** Adds the value of {@code row} in {@code column}, which must have this builder's type, without decoding it. */
+    public void addRow(AttributeColumn column, int row) {
+        if (column.type() != type) {
+            throw new IllegalArgumentException("column has type " + column.type() + ", expected " + type);
+        }
+        if (column.isNull(row)) {
+            addNull();
+        } else if (type == AttributeType.STRING) {
+            appendText(column.text(), column.offsets()[row], column.offsets()[row + 1] - column.offsets()[row]);
+        } else {
+            appendNumber(column.numbers()[row]);
+        }
+    }
+
+    /** Returns the values so far. */
+    public AttributeColumn buildColumn() {
+        long[] nullBits = nullRows.toLongArray();
+        if (type == AttributeType.STRING) {
+            return new AttributeColumn(
+                    type,
+                    nullBits,
+                    numbers,
+                    Arrays.copyOf(offsets, rowCount + 1),
+                    Arrays.copyOf(text, offsets[rowCount]));
+        }
+        return new AttributeColumn(type, nullBits, Arrays.copyOf(numbers, rowCount), new int[0], text);
+    }
+
+    private void appendString(String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length > AttributeColumn.MAX_STRING_BYTES) {
+            throw new InvalidValueException(
+                    "has " + bytes.length + " bytes; the limit is " + AttributeColumn.MAX_STRING_BYTES);
+        }
+        for (int index = 0; index < value.length(); ) {
+            int codePoint = value.codePointAt(index);
+            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                throw new InvalidValueException("has an unpaired surrogate, which UTF-8 cannot represent");
+            }
+            index += Character.charCount(codePoint);
+        }
+        appendText(bytes, 0, bytes.length);
+    }
+
+    private void appendText(byte[] bytes, int offset, int size) {
+        int start = offsets[rowCount];
+        if (rowCount + 2 > offsets.length) {
+            offsets = Arrays.copyOf(offsets, computeCapacity(rowCount + 2));
+        }
+        if (start + size > text.length) {
+            text = Arrays.copyOf(text, computeCapacity(start + size));
+        }
+        System.arraycopy(bytes, offset, text, start, size);
+        offsets[++rowCount] = start + size;
+    }
+
+    private void appendNumber(long value) {
+        if (rowCount == numbers.length) {
+            numbers = Arrays.copyOf(numbers, computeCapacity(rowCount + 1));
+        }
+        numbers[rowCount++] = value;
+    }
+
+    private static int computeCapacity(int minCapacity) {
+        return Math.max(INITIAL_CAPACITY, Math.addExact(minCapacity, minCapacity / 2));
+    }
+
+    private InvalidValueException createTypeError(Object value) {
+        String description = value.toString();
+        if (description.length() > MAX_QUOTED_LENGTH) {
+            description = description.substring(0, MAX_QUOTED_LENGTH) + "...";
+        }
+        String expected = switch (type) {
+            case STRING -> "a string";
+            case INTEGER -> "a 64-bit integer";
+            case DATE -> "a date of the form YYYY-MM-DD";
+        };
+        return new InvalidValueException(
+                "is " + (value instanceof String ? "'" + description + "'" : description) + ", expected " + expected);
+    }
+}
