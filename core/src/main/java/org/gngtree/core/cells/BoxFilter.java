@@ -26,9 +26,9 @@ public final class BoxFilter {
     private Hyperbox subtreeBox;
 
     /** The rows from {@link #firstRow} that may be inside the box, and those that certainly are. */
-    private final RowMask undecidedRows = new RowMask();
+    private final SegmentMask undecidedRows = new SegmentMask();
 
-    private final RowMask insideRows = new RowMask();
+    private final SegmentMask insideRows = new SegmentMask();
     private int firstRow;
     private int endRow;
     private boolean needsCells;

@@ -47,7 +47,7 @@ final class GroupScanner {
     }
 
     /** Moves the rows of {@code group} out of the mask of a segment, and returns whether there are any. */
-    boolean loadRows(CellGroup group, RowMask undecided, int firstRow, int endRow) {
+    boolean loadRows(CellGroup group, SegmentMask undecided, int firstRow, int endRow) {
         firstWord = Math.max(0, firstRow - group.firstRow()) / Long.SIZE;
         endWord = Math.ceilDiv(Math.min(endRow, group.endRow()) - group.firstRow(), Long.SIZE);
         tiles = 0;
@@ -81,7 +81,7 @@ final class GroupScanner {
     }
 
     /** Adds the result of {@link #filterRows} to the masks of its segment. */
-    void storeRows(CellGroup group, RowMask undecided, RowMask inside, int firstRow) {
+    void storeRows(CellGroup group, SegmentMask undecided, SegmentMask inside, int firstRow) {
         for (int word = firstWord; word < endWord; word++) {
             if (overlappingRows[word] != 0) {
                 int offset = group.firstRow() + word * Long.SIZE - firstRow;

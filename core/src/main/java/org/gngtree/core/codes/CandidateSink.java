@@ -19,6 +19,11 @@ public interface CandidateSink {
     /** Receives, for statistics, the number of rows that the boxes of their blocks did not exclude. */
     default void countScannedRows(int rowCount) {}
 
+    /** Returns those bits of {@code rows} whose rows may be offered. Bit i stands for row {@code firstRow + i}, which is not decoded yet. */
+    default long retainRows(int firstRow, long rows) {
+        return rows;
+    }
+
     /** Returns false if no row from {@code firstRow} below {@code endRow} is needed. A box scan asks before it decodes a block. */
     default boolean acceptsRows(int firstRow, int endRow) {
         return true;

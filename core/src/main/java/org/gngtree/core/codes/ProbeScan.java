@@ -73,6 +73,7 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
                 rows |= ScanKernels.SELECTED.selectSums(tile.sums, row, maxSum) << (row % BLOCK_ROW_COUNT);
             }
             rows &= TileReader.maskRange(firstRow - block * BLOCK_ROW_COUNT, endRow - block * BLOCK_ROW_COUNT);
+            rows = sink.retainRows(tile.getFirstRow() + block * BLOCK_ROW_COUNT, rows);
             if (rows != 0) {
                 offerRows(block, rows);
             }

@@ -44,6 +44,11 @@ final class QueryScanState {
         return candidates;
     }
 
+    @Nullable
+    RowMask findRowMask(int shard) {
+        return task.findRowMask(shard);
+    }
+
     PruningBudget getNodeTests() {
         return nodeTests;
     }

@@ -2,6 +2,7 @@ package org.gngtree.core.search;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.gngtree.core.shard.ShardIndex;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param bound for a kNN query, rows with a greater squared distance are omitted; other queries ignore it
  * @param shouldCancel is tested before each segment and for each compared row
  * @param route null if only the subtrees' own regions exclude them
+ * @param rowMasks the rows that can be hits; a shard without an entry is searched whole
  */
 public record ScopedQuery(
         List<ShardIndex> shards,
         Query query,
         double bound,
         Predicate<SearchCounts> shouldCancel,
-        @Nullable Route route) {
+        @Nullable Route route,
+        Map<ShardIndex, RowMask> rowMasks) {
     public ScopedQuery(List<ShardIndex> shards, Query query, double bound, Predicate<SearchCounts> shouldCancel) {
-        this(shards, query, bound, shouldCancel, null);
+        this(shards, query, bound, shouldCancel, null, Map.of());
     }
 
     /** Returns a task that is never cancelled. */
@@ -38,7 +41,25 @@ public record ScopedQuery(
             throw new IllegalArgumentException(
                     "got %d shard indexes, expected %d".formatted(shardIndexes.cardinality(), shards.size()));
         }
-        return new ScopedQuery(shards, query, bound, shouldCancel, new Route(router, shardIndexes));
+        return new ScopedQuery(shards, query, bound, shouldCancel, new Route(router, shardIndexes), rowMasks);
+    }
+
+    /** Returns this task with the answer of a full scan of the rows that {@code masks} do not exclude. */
+    public ScopedQuery withRowMasks(Map<ShardIndex, RowMask> masks) {
+        for (ShardIndex shard : shards) {
+            RowMask mask = masks.get(shard);
+            if (mask != null && mask.getShardRowCount() != shard.getRowCount()) {
+                throw new IllegalArgumentException("a mask covers %d rows, but its shard has %d"
+                        .formatted(mask.getShardRowCount(), shard.getRowCount()));
+            }
+        }
+        return new ScopedQuery(shards, query, bound, shouldCancel, route, masks);
+    }
+
+    /** Returns the mask of {@code shards.get(shard)}, or null if all its rows are searched. */
+    @Nullable
+    RowMask findRowMask(int shard) {
+        return rowMasks.isEmpty() ? null : rowMasks.get(shards.get(shard));
     }
 
     /** The parameters of {@link #withRouter}. */

@@ -15,7 +15,7 @@ final class VisitPlanner {
     private static final int SEED_NODE_ROWS_PER_HIT = 2;
     private static final int MIN_NEAR_ROW_COUNT = 16_384;
 
-    private final Query query;
+    private final ScopedQuery task;
     private final VisitQueue queue;
     private List<SubtreeVisit> deferredVisits = new ArrayList<>();
     private @Nullable SubtreeVisit seedRemainder;
@@ -23,7 +23,7 @@ final class VisitPlanner {
     private boolean isExhausted;
 
     VisitPlanner(ScopedQuery task) {
-        query = task.query();
+        this.task = task;
         queue = VisitQueue.open(task);
     }
 
@@ -37,7 +37,7 @@ final class VisitPlanner {
         List<SubtreeVisit> visits = new ArrayList<>();
         boolean needsSeed = !isStarted && limit == Double.POSITIVE_INFINITY;
         isStarted = true;
-        if (!(query instanceof Query.Knn knn)) {
+        if (!(task.query() instanceof Query.Knn knn)) {
             addVisits(Long.MAX_VALUE, limit, visits);
             visits.sort(SubtreeVisit.BY_MIN_ID);
         } else if (needsSeed) {
@@ -67,7 +67,7 @@ final class VisitPlanner {
             SubtreeVisit visit = queue.findNextVisit(limit);
             if (visit == null) {
                 isExhausted = true;
-            } else {
+            } else if (hasRows(visit, visit.subtree().getRoot(), 1)) {
                 visits.add(visit);
                 rowCount += visit.subtree().getRoot().rowCount();
             }
@@ -75,17 +75,25 @@ final class VisitPlanner {
     }
 
     private SubtreeVisit selectSeed(SubtreeVisit visit, Query.Knn knn) {
-        IndexNode node = findSeedNode(visit.subtree().getRoot(), knn);
+        IndexNode node = findSeedNode(visit, visit.subtree().getRoot(), knn);
         seedRemainder = visit.withoutNode(node);
         return visit.withRows(node.firstRow(), node.getEndRow());
     }
 
-    private static IndexNode findSeedNode(IndexNode node, Query.Knn knn) {
+    /** Returns whether {@code node} has at least {@code minRowCount} rows that the task's mask does not exclude. */
+    private boolean hasRows(SubtreeVisit visit, IndexNode node, int minRowCount) {
+        RowMask mask = task.findRowMask(visit.shard());
+        return mask == null
+                ? node.rowCount() >= minRowCount
+                : mask.containsRows(node.firstRow(), node.getEndRow(), minRowCount);
+    }
+
+    private IndexNode findSeedNode(SubtreeVisit visit, IndexNode node, Query.Knn knn) {
         Splitter splitter = node.splitter();
         int childIndex = splitter == null ? -1 : splitter.findNearestChild(knn.vector());
         for (IndexNode child : node.children()) {
-            if (child.childIndex() == childIndex && child.rowCount() >= SEED_NODE_ROWS_PER_HIT * knn.k()) {
-                return findSeedNode(child, knn);
+            if (child.childIndex() == childIndex && hasRows(visit, child, SEED_NODE_ROWS_PER_HIT * knn.k())) {
+                return findSeedNode(visit, child, knn);
             }
         }
         return node;

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.codes.CandidateSink;
 import org.gngtree.core.codes.CodeProbe;
+import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.filter.BoxBounds;
 import org.gngtree.core.shard.ExactRows;
 import org.gngtree.core.shard.IndexNode;
@@ -14,7 +15,11 @@ import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.SegmentSpan;
 import org.jspecify.annotations.Nullable;
 
-/** Applies one task's pruning tests to the nodes and rows of one {@link SubtreeVisit}. Not thread-safe. */
+/**
+ * Applies one task's pruning tests to the nodes and rows of one {@link SubtreeVisit}. Not thread-safe.
+ *
+ * <p>A row outside the {@link RowMask} must never reach the {@link CandidateSet}, where its upper bound would exclude true hits.
+ */
 final class VisitScanner {
     private final QueryScanState search;
     private final QueryShape shape;
@@ -22,6 +27,7 @@ final class VisitScanner {
     private final SubtreeVisit visit;
     private final IndexSubtree subtree;
     private final RowRanges ranges;
+    private final @Nullable RowMask mask;
     private boolean isDeferred;
     private int spanFirstRow;
     private int spanEndRow;
@@ -32,6 +38,7 @@ final class VisitScanner {
         shape = search.getShape();
         candidates = search.getCandidates();
         subtree = visit.subtree();
+        mask = search.findRowMask(visit.shard());
         ranges = new RowRanges(visit, shape, candidates.getLimit());
     }
 
@@ -82,7 +89,13 @@ final class VisitScanner {
     }
 
     private boolean overlapsRows(int firstRow, int endRow) {
-        return visit.overlapsRows(firstRow, endRow) && ranges.overlapsRows(firstRow, endRow, candidates.getLimit());
+        return visit.overlapsRows(firstRow, endRow)
+                && ranges.overlapsRows(firstRow, endRow, candidates.getLimit())
+                && (mask == null || mask.containsRows(firstRow, endRow, 1));
+    }
+
+    private boolean isMaskedOut(int row) {
+        return mask != null && !mask.containsRow(row);
     }
 
     /** Returns the first of {@code nodes} that can hold a hit, or null. */
@@ -109,7 +122,7 @@ final class VisitScanner {
 
     private void scanExactRows(IndexNode leaf, ExactRows rows) {
         ExactRows.RowConsumer consumer = (offset, distance) -> {
-            if (distance <= candidates.getLimit()) {
+            if (distance <= candidates.getLimit() && !isMaskedOut(leaf.firstRow() + offset)) {
                 search.addExactRow(subtree.getId(leaf.firstRow() + offset), distance);
             }
         };
@@ -136,6 +149,9 @@ final class VisitScanner {
         }
         search.getCounts().countFilteredRows(rowCount);
         filter.visitRows((row, isInside) -> {
+            if (isMaskedOut(row)) {
+                return;
+            }
             long id = subtree.getId(row);
             if (isInside) {
                 search.addExactRow(id, 0);
@@ -153,6 +169,9 @@ final class VisitScanner {
         int start = Math.max(spanFirstRow, visit.firstRow());
         int end = Math.min(spanEndRow, visit.endRow());
         BitSet blocks = ranges.selectBlocks(segment, start, end, candidates.getLimit());
+        if (mask != null) {
+            clearMaskedBlocks(mask, segment, blocks);
+        }
         if (blocks.isEmpty()) {
             return null;
         }
@@ -161,6 +180,17 @@ final class VisitScanner {
                 ? 0
                 : segment.countCodes(Math.max(start, scanned.firstRow()), Math.min(end, scanned.getEndRow()));
         return new SegmentSink(segment, blocks, segment.countCodes(start, end) - scannedCount);
+    }
+
+    private static void clearMaskedBlocks(RowMask mask, IndexSegment segment, BitSet blocks) {
+        int codeCount = Objects.requireNonNull(segment.getCodes()).getRowCount();
+        for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
+            int firstCodeIndex = block * CodeSegment.BLOCK_ROW_COUNT;
+            int lastCodeIndex = Math.min(codeCount, firstCodeIndex + CodeSegment.BLOCK_ROW_COUNT) - 1;
+            if (!mask.containsRows(segment.findRow(firstCodeIndex), segment.findRow(lastCodeIndex) + 1, 1)) {
+                blocks.clear(block);
+            }
+        }
     }
 
     private final class SegmentSink implements CandidateSink {
@@ -201,6 +231,20 @@ final class VisitScanner {
                 }
             }
             return false;
+        }
+
+        @Override
+        public long retainRows(int firstCodeIndex, long rows) {
+            if (mask == null) {
+                return rows;
+            }
+            long retained = rows;
+            for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
+                if (!mask.containsRow(segment.findRow(firstCodeIndex + Long.numberOfTrailingZeros(remaining)))) {
+                    retained ^= Long.lowestOneBit(remaining);
+                }
+            }
+            return retained;
         }
 
         @Override

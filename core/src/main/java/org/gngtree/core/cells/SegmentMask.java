@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.gngtree.core.codes.CodeSegment;
 
 /** One bit for each row of a segment. Groups are not aligned with segments, so 64 bits can be accessed at any row from -63. */
-final class RowMask {
+final class SegmentMask {
     /** The first and the last word are padding. */
     private final long[] words = new long[CodeSegment.MAX_ROW_COUNT / Long.SIZE + 2];
 
