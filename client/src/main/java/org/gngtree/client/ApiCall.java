@@ -1,5 +1,7 @@
 package org.gngtree.client;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
@@ -30,6 +32,18 @@ record ApiCall(
 
     static ApiCall create(String method, String path) {
         return new ApiCall(method, path, null, null, null, false);
+    }
+
+    static ApiCall createForDataset(String method, String dataset, String suffix) {
+        return create(method, "/v1/datasets/" + encodeName(dataset) + suffix);
+    }
+
+    /** Returns the name as one path segment. Servers and proxies may treat dot segments and slashes as structure. */
+    static String encodeName(String name) {
+        if (name.isEmpty() || name.equals(".") || name.equals("..") || name.contains("/")) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "'" + name + "' is not a valid name");
+        }
+        return URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
     /** Appends the query parameter {@code name}, unless {@code value} is null. */

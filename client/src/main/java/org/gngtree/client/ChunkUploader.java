@@ -113,7 +113,7 @@ public final class ChunkUploader implements AutoCloseable {
                 if (!labels.isEmpty()) {
                     client.uploadLabels(importId, chunkIndex, labels);
                 }
-                client.uploadChunk(importId, chunkIndex, fileName, slot.buffer, byteCount);
+                client.getConnection().uploadChunk(importId, chunkIndex, fileName, slot.buffer, byteCount);
             } catch (RuntimeException exception) {
                 recordFailure(exception);
             } catch (Error error) {

@@ -34,8 +34,15 @@ final class CatalogFormat {
     /** Adds commands and optional fields in the same way, such as the record of a refused request. */
     private static final int VERSION_REFUSED_REQUESTS = 5;
 
-    private static final Set<Integer> READABLE_VERSIONS =
-            Set.of(VERSION_INPUT_FILES, VERSION_CONTENT_CHECKSUMS, VERSION_CHANGED_FILES, VERSION_REFUSED_REQUESTS);
+    /** The format of release 0.5.0. */
+    private static final int VERSION_FEATURE_LEVELS = 6;
+
+    private static final Set<Integer> READABLE_VERSIONS = Set.of(
+            VERSION_INPUT_FILES,
+            VERSION_CONTENT_CHECKSUMS,
+            VERSION_CHANGED_FILES,
+            VERSION_REFUSED_REQUESTS,
+            VERSION_FEATURE_LEVELS);
 
     /**
      * A file's name occurs three times and a worker's once per replica, and a coordinator holds both the state machine's catalog
@@ -52,7 +59,7 @@ final class CatalogFormat {
 
     static byte[] encodeValue(Object value) {
         ByteArrayBuilder bytes = new ByteArrayBuilder();
-        bytes.write(VERSION_REFUSED_REQUESTS);
+        bytes.write(VERSION_FEATURE_LEVELS);
         try (OutputStream output = new DeflaterOutputStream(bytes)) {
             Codec.CBOR.writeValue(output, value);
         } catch (IOException error) {
@@ -69,7 +76,7 @@ final class CatalogFormat {
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
         if (!READABLE_VERSIONS.contains((int) bytes[0])) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]
-                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_REFUSED_REQUESTS
+                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_FEATURE_LEVELS
                     + "; run the release that wrote it");
         }
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {

@@ -104,16 +104,18 @@ public final class ClusterNode {
         ClusterClock.registerHandler(node);
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
         queryCounters = new QueryCounters(self.name());
-        api = new NodeApi(
-                node,
-                IngestServices.create(node, store, replicator, labelStore, runtime.importSources()),
-                new QueryService(node, catalogReader, manifests, rows.getInputRows()),
-                new VersionVerifier(node, store, manifests, rows.getInputRows()),
-                versionLoader,
-                profiler,
-                new TreeBrowser(node, catalogReader, manifests, shards),
-                new QueryStatisticsCollector(node, queryCounters),
-                coordinator);
+        api = CompositeApi.combineImplementations(
+                new NodeImportApi(
+                        node, IngestServices.create(node, store, replicator, labelStore, runtime.importSources())),
+                new NodeQueryApi(new QueryService(node, catalogReader, manifests, rows.getInputRows())),
+                new NodeDatasetApi(
+                        node,
+                        new VersionVerifier(node, store, manifests, rows.getInputRows()),
+                        versionLoader,
+                        new TreeBrowser(node, catalogReader, manifests, shards)),
+                new NodeBuildApi(node, profiler),
+                new NodeScheduleApi(node),
+                new NodeMemberApi(node, new QueryStatisticsCollector(node, queryCounters), coordinator));
     }
 
     /** Starts the node in the background. */

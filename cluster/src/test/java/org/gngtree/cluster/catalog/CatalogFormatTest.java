@@ -12,22 +12,22 @@ class CatalogFormatTest {
     private static final LogEntry ENTRY = new LogEntry(1, null, new ImportCommands.AbortImport(7));
 
     @Test
-    void writesVersion5() {
-        assertThat(ENTRY.toBytes()).startsWith(5);
-        assertThat(CatalogFormat.encodeValue(Catalog.EMPTY)).startsWith(5);
+    void writesVersion6() {
+        assertThat(ENTRY.toBytes()).startsWith(6);
+        assertThat(CatalogFormat.encodeValue(Catalog.EMPTY)).startsWith(6);
     }
 
     @ParameterizedTest
-    @ValueSource(bytes = {2, 3, 4, 5})
+    @ValueSource(bytes = {2, 3, 4, 5, 6})
     void readsSupportedVersion(byte version) {
         assertThat(LogEntry.fromBytes(encodeEntry(version))).isEqualTo(ENTRY);
     }
 
     @ParameterizedTest
-    @ValueSource(bytes = {1, 6})
+    @ValueSource(bytes = {1, 7})
     void refusesOtherVersion(byte version) {
         assertThatThrownBy(() -> LogEntry.fromBytes(encodeEntry(version)))
-                .hasMessageContaining("format version " + version + ", but this release reads versions 2 to 5");
+                .hasMessageContaining("format version " + version + ", but this release reads versions 2 to 6");
     }
 
     private static byte[] encodeEntry(byte version) {

@@ -1,0 +1,57 @@
+package org.gngtree.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that add rows to a dataset. The contract of {@link ClusterApi} applies. */
+public interface ImportApi {
+    /** {@code POST /v1/datasets/{name}/imports}: opens an import that creates the dataset or appends to it. */
+    ImportSession beginImport(String dataset, ImportRequest request, @Nullable String idempotencyKey);
+
+    /**
+     * {@code PUT /v1/imports/{id}/chunks/{index}[?file=NAME]}: stores little-endian float32 rows. Indexes start at 0.
+     * Consecutive chunks with the same {@code fileName} form one imported file.
+     */
+    void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows);
+
+    /**
+     * {@code PUT /v1/imports/{id}/chunks/{index}/labels}: stores the {@link ChunkLabels} of a chunk, before or after its
+     * rows. An import has labels for all its chunks or for none.
+     */
+    void uploadLabels(long importId, int chunkIndex, List<String> labels);
+
+    /** {@code POST /v1/imports/{id}/load}: the workers read files in parallel and store the chunks that are missing. */
+    void loadFiles(long importId, LoadRequest request);
+
+    /** {@code POST /v1/file-digests}: the workers read files in parallel. Returns {@code {"digests": [...]}}. */
+    List<String> digestFiles(DigestRequest request);
+
+    /** {@code GET /v1/imports}: returns the open imports as {@code {"imports": [...]}} in id order. */
+    List<OpenImport> listImports();
+
+    /**
+     * {@code POST /v1/imports/{id}/commit?chunk_count=N[&last_file_id=F]}: appends all chunks atomically, in index order.
+     * If a file with an id above {@code lastFileId} can conflict with them, it is refused and the import stays open.
+     */
+    DatasetStatus commitImport(long importId, int chunkCount, @Nullable Long lastFileId);
+
+    default DatasetStatus commitImport(long importId, int chunkCount) {
+        return commitImport(importId, chunkCount, null);
+    }
+
+    /** {@code POST /v1/imports/{id}/acknowledge}: records that the client has reported the commit to its user. */
+    void acknowledgeImport(long importId);
+
+    /** {@code DELETE /v1/imports/{id}}: discards an uncommitted import. */
+    void abortImport(long importId, @Nullable String idempotencyKey);
+
+    default void abortImport(long importId) {
+        abortImport(importId, null);
+    }
+
+    /** {@code POST /v1/datasets/{name}/generate}: appends synthetic rows, which the workers generate in parallel. */
+    DatasetStatus generateDataset(String dataset, GenerateRequest request, @Nullable String idempotencyKey);
+
+    /** {@code GET /v1/datasets/{name}/file-identities}: returns the present and removed files as {@code {"files": [...]}}. */
+    List<FileIdentity> listFileIdentities(String dataset);
+}

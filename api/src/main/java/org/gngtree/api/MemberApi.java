@@ -1,0 +1,21 @@
+package org.gngtree.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** The operations that describe and change the cluster and its nodes. The contract of {@link ClusterApi} applies. */
+public interface MemberApi {
+    /** {@code GET /v1/node}: describes the node that receives the request. Needs no coordinator. */
+    NodeStatus getNodeStatus();
+
+    /** {@code GET /v1/cluster}. */
+    ClusterStatus getClusterStatus();
+
+    /** {@code GET /v1/cluster/query-statistics}: the queries that each reachable node has received. */
+    QueryStatistics getQueryStatistics();
+
+    /** {@code PUT /v1/nodes/{name}/draining?enabled=B}: starts or stops moving all data off a worker. */
+    void setDraining(String worker, boolean draining, @Nullable String idempotencyKey);
+
+    /** {@code DELETE /v1/nodes/{name}}: forgets a stopped node, and declares the data on its disk lost. */
+    void removeNode(String node, @Nullable String idempotencyKey);
+}

@@ -1,0 +1,55 @@
+package org.gngtree.client;
+
+import java.util.List;
+import org.gngtree.api.Answer;
+import org.gngtree.api.QueryApi;
+import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.StoredRow;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link QueryApi} over HTTP, as a part of {@link GngTreeClient}. */
+public sealed interface QueryCalls extends QueryApi permits GngTreeClient {
+    ClusterConnection getConnection();
+
+    @Override
+    default Answer runQuery(String dataset, QueryRequest request) {
+        return getConnection()
+                .getDatasetCaller()
+                .fetchAnswer(dataset, ApiCall.createForDataset("POST", dataset, "/query"), request);
+    }
+
+    @Override
+    default List<Answer> runQueryBatch(String dataset, QueryBatchRequest request) {
+        return getConnection()
+                .getDatasetCaller()
+                .fetchAnswers(dataset, ApiCall.createForDataset("POST", dataset, "/query-batch"), request);
+    }
+
+    @Override
+    default StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
+        return getConnection()
+                .getDatasetCaller()
+                .fetchRow(dataset, ApiCall.createForDataset("GET", dataset, "/rows/" + id), knownGeneration);
+    }
+
+    @Override
+    default Answer runScan(String dataset, QueryRequest request) {
+        return getConnection()
+                .getDatasetCaller()
+                .fetchAnswer(
+                        dataset,
+                        ApiCall.createForDataset("POST", dataset, "/scan").markLongRunning(),
+                        request);
+    }
+
+    @Override
+    default List<Answer> runScanBatch(String dataset, QueryBatchRequest request) {
+        return getConnection()
+                .getDatasetCaller()
+                .fetchAnswers(
+                        dataset,
+                        ApiCall.createForDataset("POST", dataset, "/scan-batch").markLongRunning(),
+                        request);
+    }
+}

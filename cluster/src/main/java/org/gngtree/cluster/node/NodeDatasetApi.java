@@ -1,0 +1,114 @@
+package org.gngtree.cluster.node;
+
+import java.util.List;
+import org.gngtree.api.DatasetApi;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ImportedFile;
+import org.gngtree.api.TreeNodeStatus;
+import org.gngtree.api.VerifyReport;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.catalog.ImportedFiles;
+import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.monitor.TreeBrowser;
+import org.gngtree.cluster.query.cache.VersionLoader;
+import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.verify.VersionVerifier;
+import org.jspecify.annotations.Nullable;
+
+/** A node's implementation of {@link DatasetApi}. */
+final class NodeDatasetApi implements DatasetApi {
+    private static final int MAX_RETAINED_VERSION_COUNT = 1000;
+
+    private final NodeContext node;
+    private final CatalogClient catalogClient;
+    private final WriteRequests writes;
+    private final VersionVerifier verifier;
+    private final VersionLoader versionLoader;
+    private final TreeBrowser treeBrowser;
+
+    NodeDatasetApi(NodeContext node, VersionVerifier verifier, VersionLoader versionLoader, TreeBrowser treeBrowser) {
+        this.node = node;
+        this.catalogClient = node.catalogClient();
+        this.writes = new WriteRequests(node);
+        this.verifier = verifier;
+        this.versionLoader = versionLoader;
+        this.treeBrowser = treeBrowser;
+    }
+
+    @Override
+    public List<DatasetStatus> listDatasets() {
+        Catalog catalog = catalogClient.readLatest();
+        return catalog.datasets().keySet().stream()
+                .map(catalog::describeDataset)
+                .toList();
+    }
+
+    @Override
+    public DatasetStatus getDataset(String dataset) {
+        return catalogClient.readLatest().describeDataset(dataset);
+    }
+
+    @Override
+    public void deleteDataset(String dataset, @Nullable String idempotencyKey) {
+        writes.submitRequest(idempotencyKey, key -> new DatasetCommands.DeleteDataset(key, dataset), "delete", dataset);
+        versionLoader.activateRevision(node.getCatalog().revision());
+    }
+
+    @Override
+    public DatasetStatus setRetention(String dataset, int versionCount, @Nullable String idempotencyKey) {
+        Arguments.checkRange("version_count", versionCount, 1, MAX_RETAINED_VERSION_COUNT);
+        writes.submitRequest(
+                idempotencyKey,
+                key -> new DatasetCommands.SetRetention(key, dataset, versionCount),
+                "retention",
+                dataset,
+                versionCount);
+        Catalog catalog = node.getCatalog();
+        versionLoader.activateRevision(catalog.revision());
+        return catalog.describeDataset(dataset);
+    }
+
+    @Override
+    public DatasetStatus rollBackDataset(
+            String dataset, long version, boolean allowRemovedFiles, @Nullable String idempotencyKey) {
+        writes.submitRequest(
+                idempotencyKey,
+                key -> new DatasetCommands.RollBack(key, dataset, version, allowRemovedFiles),
+                "rollback",
+                dataset,
+                version,
+                allowRemovedFiles);
+        Catalog catalog = node.getCatalog();
+        versionLoader.activateRevision(catalog.revision());
+        return catalog.describeDataset(dataset);
+    }
+
+    @Override
+    public List<ImportedFile> listFiles(String dataset) {
+        return ImportedFiles.listFiles(catalogClient.readLatest(), dataset);
+    }
+
+    @Override
+    public DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey) {
+        writes.submitRequest(
+                idempotencyKey,
+                key -> new DatasetCommands.RemoveFile(key, dataset, fileId),
+                "remove-file",
+                dataset,
+                fileId);
+        return node.getCatalog().describeDataset(dataset);
+    }
+
+    @Override
+    public VerifyReport verifyVersion(String dataset, @Nullable Long version) {
+        return verifier.verifyVersion(dataset, version);
+    }
+
+    @Override
+    public TreeNodeStatus getTreeNode(
+            String dataset, @Nullable Long version, @Nullable String path, @Nullable Long knownGeneration) {
+        return treeBrowser.describeNode(dataset, version, path, knownGeneration);
+    }
+}

@@ -1,0 +1,82 @@
+package org.gngtree.cluster.node;
+
+import java.util.List;
+import org.gngtree.api.ClusterStatus;
+import org.gngtree.api.MemberApi;
+import org.gngtree.api.NodeStatus;
+import org.gngtree.api.QueryStatistics;
+import org.gngtree.api.Release;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
+import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.membership.LeaderMethods;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.monitor.QueryStatisticsCollector;
+import org.gngtree.core.kernel.Kernels;
+import org.jspecify.annotations.Nullable;
+
+/** A node's implementation of {@link MemberApi}. */
+final class NodeMemberApi implements MemberApi {
+    private final NodeContext node;
+    private final CatalogClient catalogClient;
+    private final WriteRequests writes;
+    private final QueryStatisticsCollector queryStatistics;
+    private final @Nullable Coordinator coordinator;
+
+    NodeMemberApi(NodeContext node, QueryStatisticsCollector queryStatistics, @Nullable Coordinator coordinator) {
+        this.node = node;
+        this.catalogClient = node.catalogClient();
+        this.writes = new WriteRequests(node);
+        this.queryStatistics = queryStatistics;
+        this.coordinator = coordinator;
+    }
+
+    @Override
+    public NodeStatus getNodeStatus() {
+        return new NodeStatus(
+                node.getName(),
+                node.self().role(),
+                catalogClient.isSynchronized() && node.getCatalog().members().containsKey(node.getName()),
+                coordinator != null && coordinator.isLeader(),
+                coordinator != null && coordinator.isVoting(),
+                Kernels.getName(),
+                Release.NUMBER);
+    }
+
+    @Override
+    public ClusterStatus getClusterStatus() {
+        return catalogClient.callLeader(LeaderMethods.GET_STATUS, true);
+    }
+
+    @Override
+    public QueryStatistics getQueryStatistics() {
+        return queryStatistics.collectStatistics();
+    }
+
+    @Override
+    public void setDraining(String worker, boolean draining, @Nullable String idempotencyKey) {
+        Catalog catalog = catalogClient.readLatest();
+        int minWorkerCount = catalog.findMinReplicaCount(node.settings().initialWorkerCount());
+        // Draining a worker that already takes no files leaves as many live ones as before.
+        boolean takesFiles =
+                catalog.listAcceptingWorkers().contains(worker) && !catalogClient.hasHeartbeatTimedOut(worker);
+        List<String> downWorkers = takesFiles ? node.peers().listDownWorkers() : List.of();
+        writes.submitRequest(
+                idempotencyKey,
+                key -> new MemberCommands.SetDraining(key, worker, draining, minWorkerCount, downWorkers),
+                "draining",
+                worker,
+                draining);
+    }
+
+    @Override
+    public void removeNode(String name, @Nullable String idempotencyKey) {
+        String key = writes.resolveKey(idempotencyKey);
+        catalogClient.submitCommand(
+                LeaderMethods.REMOVE_NODE,
+                new LeaderMethods.RemovalRequest(
+                        ClientRequest.create(WriteRequests.resolveRequestId(key), "remove-node", name),
+                        new MemberCommands.RemoveNode(key, name)));
+    }
+}
