@@ -16,6 +16,7 @@ import org.gngtree.cluster.query.QueryWarmUp;
 import org.gngtree.cluster.raft.RatisLog;
 import org.gngtree.cluster.raft.RatisOptions;
 import org.gngtree.cluster.raft.RecoveryResult;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.system.DirectoryDisk;
@@ -130,7 +131,8 @@ public final class NodeServer {
                         scheduler,
                         transport,
                         disk,
-                        AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE))),
+                        AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE)),
+                        new ClusterIdentity(configuration.clusterId())),
                 node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory, tls)) : null);
         transport.setRegistrationCheck(clusterNode::isRegisteredAt);
         if (tls != null) {

@@ -1,9 +1,11 @@
 package org.gngtree.cluster.membership;
 
+import java.util.UUID;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.NodeRuntime;
@@ -15,6 +17,7 @@ import org.gngtree.cluster.runtime.Tasks;
 public record NodeContext(
         NodeDescriptor self,
         ClusterSettings settings,
+        ClusterIdentity identity,
         Scheduler scheduler,
         Tasks tasks,
         MemoryBudget memory,
@@ -39,6 +42,7 @@ public record NodeContext(
         return new NodeContext(
                 self,
                 settings,
+                runtime.identity(),
                 scheduler,
                 tasks,
                 memory,
@@ -50,6 +54,16 @@ public record NodeContext(
 
     public String getName() {
         return self.name();
+    }
+
+    /** Returns the id of the cluster to which this node belongs now. */
+    public UUID getClusterId() {
+        return identity.getClusterId();
+    }
+
+    /** Returns the id of the cluster whose history has {@code catalog}. */
+    public UUID getClusterId(Catalog catalog) {
+        return identity.getClusterId();
     }
 
     /** Returns this node's replica of the catalog. */
