@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>org.gngtree</groupId>
+      <artifactId>gngtree-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.gngtree</groupId>
       <artifactId>gngtree-core</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -36,7 +36,7 @@ class ArchitectureTest {
     @CsvSource({
         "api, api",
         "core, core",
-        "formats, formats|core",
+        "formats, formats|api|core",
         "cluster, cluster|api|core|formats",
         "client, client|api|core",
         "server, server|cluster|formats|api|core",
