@@ -5,8 +5,8 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.load.ProbeSource;
-import org.gngtree.formats.Distribution;
-import org.gngtree.formats.RowGenerator;
+import org.gngtree.formats.generator.Distribution;
+import org.gngtree.formats.generator.RowGenerator;
 import picocli.CommandLine.Option;
 
 /** The options that name the dataset and the distribution of its rows, from which the probes are drawn. */

@@ -3,8 +3,8 @@ package org.gngtree.cli;
 import java.math.BigDecimal;
 import java.util.Locale;
 import org.gngtree.api.GenerateRequest;
-import org.gngtree.formats.Distribution;
-import org.gngtree.formats.RowGenerator;
+import org.gngtree.formats.generator.Distribution;
+import org.gngtree.formats.generator.RowGenerator;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 

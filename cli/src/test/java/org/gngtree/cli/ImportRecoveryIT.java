@@ -29,7 +29,7 @@ import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
-import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.ContentDigest;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;

@@ -20,7 +20,7 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.GngTreeClient;
-import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.LocalFile;
 import org.gngtree.formats.storage.S3Access;
 import org.junit.jupiter.api.AfterEach;

@@ -2,6 +2,7 @@ package org.gngtree.formats;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /**
  * The texts that give the order of the axes of a dataset or a local index. See journal/K97-units-replace-header.md.

@@ -9,6 +9,8 @@ import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.PartitionPaths;
 
 /**

@@ -5,6 +5,8 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 
 /** Finds the header of delimited text among its titles, comments and units. See journal/K97-units-replace-header.md. */
 final class CsvHeader {

@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.reader.RowReader;
 import org.gngtree.formats.storage.InputFile;
 
 /** Reads delimited text. A selected field holds one number or a bracketed list of numbers. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.ReadOptions;
 
 /** The records of delimited text that have at least one non-blank field. */
 final class CsvRecords implements Closeable {

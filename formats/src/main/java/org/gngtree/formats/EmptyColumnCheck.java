@@ -1,6 +1,7 @@
 package org.gngtree.formats;
 
 import java.util.List;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /**
  * Refuses space-separated text in which every row also fits the reading that each space is a separator, with an empty

@@ -1,6 +1,8 @@
 package org.gngtree.formats;
 
 import java.util.List;
+import org.gngtree.formats.reader.RowBatch;
+import org.gngtree.formats.reader.RowReader;
 
 /** Delimited text without rows. It has dimension 0, and the names in its header, if any. */
 record EmptyFileReader(List<String> headerNames) implements RowReader {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /** One file of an import, cut into chunks of {@code chunkRowCount} rows. Only its last chunk can be shorter. */
 public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import org.gngtree.formats.Hdf5ChunkIndex.Chunk;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /** The chunks of an HDF5 dataset, which are decoded one row of chunks at a time. */
 final class Hdf5Chunks {

@@ -6,6 +6,8 @@ import io.jhdf.object.datatype.DataType;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.gngtree.formats.Hdf5Object.MessageType;
+import org.gngtree.formats.matrix.ElementType;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /** The shape, the type and the storage of an HDF5 dataset. */
 final class Hdf5Dataset {

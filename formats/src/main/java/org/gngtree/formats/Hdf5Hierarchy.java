@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import org.gngtree.formats.Hdf5Object.MessageType;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 
 /** Finds the datasets of an HDF5 file by their paths. */
 final class Hdf5Hierarchy {

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /** A one-dimensional HDF5 dataset of strings or integers. h5py declares byte strings as ASCII even if they hold UTF-8. */
 final class Hdf5Labels {

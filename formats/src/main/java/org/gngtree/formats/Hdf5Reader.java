@@ -12,6 +12,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.gngtree.formats.matrix.ElementType;
+import org.gngtree.formats.matrix.MatrixLayout;
+import org.gngtree.formats.matrix.MatrixReader;
+import org.gngtree.formats.reader.DecoderLimit;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.reader.RowBatch;
+import org.gngtree.formats.reader.RowReader;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 

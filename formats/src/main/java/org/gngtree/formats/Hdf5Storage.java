@@ -13,6 +13,8 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.gngtree.formats.matrix.BinaryFile;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /**
  * The bytes of one HDF5 file, by address. jHDF's parsers read through this class too, so that none of them opens another

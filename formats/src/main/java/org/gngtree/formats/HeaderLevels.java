@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 
 /**
  * A header of several lines, as pandas writes it after {@code agg(["mean", "std"])}. See journal/K126-header-levels.md.

@@ -6,6 +6,8 @@ import java.util.function.DoublePredicate;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.RowBatch;
 
 /**
  * Refuses a default vector that includes a column whose first values resemble a key, a timestamp or a row index. Counts,

@@ -2,6 +2,7 @@ package org.gngtree.formats;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.gngtree.formats.reader.DecoderLimit;
 
 /**
  * The distinct integers of an import that are large enough to collide in float32, until they fill a limit of memory. With

@@ -8,7 +8,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.gngtree.formats.MatrixLayout.Arrangement;
+import org.gngtree.formats.matrix.BinaryFile;
+import org.gngtree.formats.matrix.ElementType;
+import org.gngtree.formats.matrix.MatrixLayout;
+import org.gngtree.formats.matrix.MatrixLayout.Arrangement;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /**
  * The header of NumPy's {@code .npy} format, versions 1 to 3: a magic string, the major and minor version, the header length (uint16

@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.gngtree.formats.matrix.BinaryFile;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /** A one-dimensional NumPy array of integers, Unicode strings or UTF-8 byte strings. */
 final class NpyLabels {

@@ -15,6 +15,13 @@ import java.util.List;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.IOUtils;
+import org.gngtree.formats.matrix.BinaryFile;
+import org.gngtree.formats.matrix.MatrixLayout;
+import org.gngtree.formats.matrix.MatrixReader;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.reader.RowBatch;
+import org.gngtree.formats.reader.RowReader;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 

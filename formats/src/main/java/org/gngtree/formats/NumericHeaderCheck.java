@@ -5,6 +5,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /**
  * Refuses a first row that resembles a header of numbers, such as wavelengths: it is sorted, and differs from the other

@@ -2,6 +2,7 @@ package org.gngtree.formats;
 
 import java.util.Collection;
 import java.util.List;
+import org.gngtree.formats.reader.ReadOptions;
 
 /** Describes the columns beside a default list or matrix, since no check recognizes every encoding of a vector. */
 final class OmittedColumns {

@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.function.DoubleConsumer;
+import org.gngtree.formats.matrix.ElementType;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over the records of one Parquet column of scalars or lists, in one row group. */

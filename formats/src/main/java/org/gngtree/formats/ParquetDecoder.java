@@ -12,6 +12,8 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import org.gngtree.formats.reader.DecoderLimit;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.jspecify.annotations.Nullable;
 
 /**

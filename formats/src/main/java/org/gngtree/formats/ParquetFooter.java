@@ -1,6 +1,7 @@
 package org.gngtree.formats;
 
 import java.io.IOException;
+import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.storage.InputFile;
 
 /** The footer of a Parquet file, which even {@link VectorFile#estimateDecoderBytes} must parse. */

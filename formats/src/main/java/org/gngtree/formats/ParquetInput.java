@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SeekableByteChannel;
 import org.apache.commons.io.IOUtils;
+import org.gngtree.formats.matrix.BinaryFile;
+import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.storage.InputFile;
 
 /** Serves Hardwood's reads of the footer, and a stream for each column. Not thread-safe. */

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.commons.io.IOUtils;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of one column in one Parquet row group. Only the dictionary and one data page are held. */

@@ -16,6 +16,10 @@ import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.gngtree.formats.reader.DecoderLimit;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.reader.RowReader;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.PartitionPaths;
 

@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.reader.RowBatch;
+import org.gngtree.formats.reader.RowReader;
 import org.jspecify.annotations.Nullable;
 
 /** The common part of the formats that are decoded one record at a time, and whose first row sets the dimension. */

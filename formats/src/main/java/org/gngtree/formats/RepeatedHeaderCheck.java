@@ -2,6 +2,7 @@ package org.gngtree.formats;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /** Refuses a header of numbers that recurs among the rows of concatenated files. See journal/K234-repeated-numeric-header.md. */
 final class RepeatedHeaderCheck {

@@ -3,6 +3,8 @@ package org.gngtree.formats;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.RowBatch;
 
 /**
  * Refuses an axis whose distinct values collapse when they are rounded to float32, as those of a Unix timestamp do.

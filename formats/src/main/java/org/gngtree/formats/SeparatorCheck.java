@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /**
  * Refuses text that has one separator between the coordinates and another next to the label, which would make a

@@ -15,6 +15,7 @@ import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.TaggedInputStream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.storage.InputFile;
 
 /** The bytes of a text file, which is compressed if its name ends with {@code .gz}. */

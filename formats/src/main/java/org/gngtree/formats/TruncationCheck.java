@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /**
  * Refuses delimited text that ends within a line, if all earlier rows show that the line is incomplete: it has fewer

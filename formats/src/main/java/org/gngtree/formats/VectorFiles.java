@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.formats.reader.DecoderLimit;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 

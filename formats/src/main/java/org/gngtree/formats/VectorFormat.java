@@ -5,6 +5,14 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.gngtree.formats.matrix.ElementType;
+import org.gngtree.formats.matrix.FbinFormat;
+import org.gngtree.formats.matrix.FvecsFormat;
+import org.gngtree.formats.matrix.MatrixReader;
+import org.gngtree.formats.reader.DecoderLimit;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.reader.RowReader;
 import org.gngtree.formats.storage.InputFile;
 
 /** The supported input formats. The file name's extension, in any letter case, selects one. */

@@ -9,6 +9,7 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.storage.ReadOnlyChannel;
 
 /**

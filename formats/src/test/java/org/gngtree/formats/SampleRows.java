@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.LocalFile;
 
 /** The same rows in every format. Resources come from {@code write_samples.py}; other files are encoded here. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.gngtree.formats.storage.SourceException;

@@ -14,6 +14,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;

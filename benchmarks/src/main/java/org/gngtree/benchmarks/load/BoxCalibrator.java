@@ -6,7 +6,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.formats.RowGenerator;
+import org.gngtree.formats.generator.RowGenerator;
 
 /**
  * Sizes a box, usually with one query. A local sample of the rows predicts a slightly too large trial box. The generator

@@ -8,7 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.Answer;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.formats.RowGenerator;
+import org.gngtree.formats.generator.RowGenerator;
 
 /**
  * Sizes the range queries that the cache lacks, with about one query to the cluster each. A hit count grows with a high

@@ -22,9 +22,9 @@ import org.gngtree.client.ChunkUploader;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.LargeIntegers;
-import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 

@@ -13,7 +13,7 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DigestRequest;
 import org.gngtree.api.FileIdentity;
-import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.ContentDigest;
 import org.gngtree.formats.storage.InputFile;
 

@@ -11,10 +11,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.gngtree.api.FileIdentity;
-import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 
 /** The files that {@code --skip-imported} lets through, and the messages about the others. */

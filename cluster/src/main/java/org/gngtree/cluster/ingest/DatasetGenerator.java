@@ -25,8 +25,8 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
-import org.gngtree.formats.Distribution;
-import org.gngtree.formats.RowGenerator;
+import org.gngtree.formats.generator.Distribution;
+import org.gngtree.formats.generator.RowGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Imports synthetic rows. The receiving node dispatches one task per chunk, and the workers generate the rows. */

@@ -12,7 +12,7 @@ import org.gngtree.api.LoadRequest;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.formats.InvalidVectorFileException;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;

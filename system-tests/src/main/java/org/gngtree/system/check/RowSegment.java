@@ -3,7 +3,7 @@ package org.gngtree.system.check;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.formats.RowGenerator;
+import org.gngtree.formats.generator.RowGenerator;
 import org.gngtree.system.history.RowBatch;
 
 /** The rows of one append, which form one file and have consecutive ids from {@code firstId}. */

@@ -2,8 +2,8 @@ package org.gngtree.system.history;
 
 import java.util.Arrays;
 import org.gngtree.api.StoredRow;
-import org.gngtree.formats.Distribution;
-import org.gngtree.formats.RowGenerator;
+import org.gngtree.formats.generator.Distribution;
+import org.gngtree.formats.generator.RowGenerator;
 
 /** A range of generated rows. A history stores this description instead of the values. */
 public record RowBatch(String distribution, long seed, long firstRow, long rowCount, boolean labelled) {

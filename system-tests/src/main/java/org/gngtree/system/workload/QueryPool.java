@@ -7,7 +7,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.api.Answer;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.formats.RowGenerator;
+import org.gngtree.formats.generator.RowGenerator;
 
 /**
  * A bounded set of distinct queries. The first kNN answer for a probe yields its radius and box queries, so that they

@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.reader;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,7 +9,7 @@ import org.gngtree.core.data.RowBlock;
  * One pass over the rows of one file, which either counts or reads them. A reader checks the file's structure; {@link
  * VectorFile} checks the values.
  */
-interface RowReader extends Closeable {
+public interface RowReader extends Closeable {
     static int checkDimension(String location, long dimension) throws InvalidVectorFileException {
         if (dimension < 1 || dimension > RowBlock.MAX_DIMENSION) {
             throw new InvalidVectorFileException(

@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.matrix;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Locale;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.io.DurableFiles;
 
@@ -20,7 +21,7 @@ public final class FbinFormat {
 
     /** Writes all rows of {@code rows}. The file appears, or replaces an existing one, only when it is complete. */
     public static void writeFile(Path file, RowSource rows) throws IOException {
-        if (!VectorFormat.FBIN.matchesExtension(file.toString())) {
+        if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".fbin")) {
             throw new IllegalArgumentException("the output file must have the extension .fbin, got " + file);
         }
         if (rows.getRowCount() > MAX_ROW_COUNT) {
@@ -44,7 +45,7 @@ public final class FbinFormat {
         }
     }
 
-    static MatrixLayout parseLayout(BinaryFile file, ElementType elementType) throws IOException {
+    public static MatrixLayout parseLayout(BinaryFile file, ElementType elementType) throws IOException {
         ByteBuffer header = file.readHeader(0, HEADER_BYTES);
         return new MatrixLayout(
                 HEADER_BYTES,

@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.generator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

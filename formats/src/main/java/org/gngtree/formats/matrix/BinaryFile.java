@@ -1,41 +1,42 @@
-package org.gngtree.formats;
+package org.gngtree.formats.matrix;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SeekableByteChannel;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /** An open input file with positional reads that report a premature end as a truncated file. */
-final class BinaryFile implements Closeable {
+public final class BinaryFile implements Closeable {
     /** A file channel reads through a direct buffer of the requested size, which its thread then keeps. */
-    static final int MAX_READ_BYTES = 8 << 20;
+    public static final int MAX_READ_BYTES = 8 << 20;
 
     private final String location;
     private final SeekableByteChannel channel;
 
-    BinaryFile(String location, SeekableByteChannel channel) {
+    public BinaryFile(String location, SeekableByteChannel channel) {
         this.location = location;
         this.channel = channel;
     }
 
-    String getLocation() {
+    public String getLocation() {
         return location;
     }
 
-    long getSize() throws IOException {
+    public long getSize() throws IOException {
         return channel.size();
     }
 
     /** Returns {@code byteCount} bytes of the header as a little-endian buffer. */
-    ByteBuffer readHeader(long position, int byteCount) throws IOException {
+    public ByteBuffer readHeader(long position, int byteCount) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
         readBytes(position, buffer, byteCount, 0);
         return buffer;
     }
 
     /** Makes {@code buffer} hold {@code byteCount} bytes of the file, which are needed to read row {@code rowNumber}. */
-    void readBytes(long position, ByteBuffer buffer, int byteCount, long rowNumber) throws IOException {
+    public void readBytes(long position, ByteBuffer buffer, int byteCount, long rowNumber) throws IOException {
         buffer.clear().limit(byteCount);
         channel.position(position);
         while (buffer.hasRemaining()) {

@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.reader;
 
 /**
  * The most memory that the Parquet pages or HDF5 chunks of one open file may take.
@@ -7,14 +7,14 @@ package org.gngtree.formats;
  */
 public record DecoderLimit(long maxBytes, String description) {
     /** The limit of a process that reads one file at a time. */
-    static final DecoderLimit HEAP = new DecoderLimit(
+    public static final DecoderLimit HEAP = new DecoderLimit(
             Runtime.getRuntime().maxMemory(),
             "the heap has " + (Runtime.getRuntime().maxMemory() >> 20)
                     + " MiB; raise it with GNGTREE_JAVA_OPTIONS=-Xmx<size>");
 
-    static final DecoderLimit NONE = new DecoderLimit(Long.MAX_VALUE, "");
+    public static final DecoderLimit NONE = new DecoderLimit(Long.MAX_VALUE, "");
 
-    void checkBytes(String location, long byteCount) throws InvalidVectorFileException {
+    public void checkBytes(String location, long byteCount) throws InvalidVectorFileException {
         if (byteCount > maxBytes) {
             throw new InvalidVectorFileException(
                     location,

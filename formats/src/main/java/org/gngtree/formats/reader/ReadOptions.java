@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.reader;
 
 import java.util.List;
 import java.util.function.Function;
@@ -92,7 +92,7 @@ public record ReadOptions(
         return withOnlyIgnoredColumns(List.of());
     }
 
-    ReadOptions withOnlyIgnoredColumns(List<String> names) {
+    public ReadOptions withOnlyIgnoredColumns(List<String> names) {
         return new ReadOptions(
                 List.of(),
                 names,
@@ -122,7 +122,7 @@ public record ReadOptions(
                 isFileOrderKept);
     }
 
-    List<String> listNamedColumns() {
+    public List<String> listNamedColumns() {
         return Stream.of(vectorColumns.stream(), ignoredColumns.stream(), Stream.ofNullable(labelColumn))
                 .flatMap(Function.identity())
                 .toList();

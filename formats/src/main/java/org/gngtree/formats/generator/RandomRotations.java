@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.generator;
 
 /**
  * A family of random orthogonal maps, each applied in O(d log d) operations.

@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.matrix;
 
 import java.nio.ByteOrder;
 
@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
  * @param dataOffset the file position of the first row
  * @param endsFile whether nothing may follow the last row
  */
-record MatrixLayout(
+public record MatrixLayout(
         long dataOffset,
         long rowCount,
         long dimension,
@@ -18,7 +18,7 @@ record MatrixLayout(
         boolean endsFile) {
 
     /** The order of the elements. */
-    enum Arrangement {
+    public enum Arrangement {
         ROW_MAJOR,
         /** Row-major, with the dimension as an int32 in front of every row. */
         PREFIXED_ROWS,
@@ -26,7 +26,7 @@ record MatrixLayout(
     }
 
     /** Returns the number of bytes that each row adds to the file. */
-    long getRowBytes() {
+    public long getRowBytes() {
         return dimension * elementType.getByteCount() + (arrangement == Arrangement.PREFIXED_ROWS ? Integer.BYTES : 0);
     }
 }

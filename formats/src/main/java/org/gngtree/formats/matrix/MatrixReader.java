@@ -1,12 +1,15 @@
-package org.gngtree.formats;
+package org.gngtree.formats.matrix;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.gngtree.formats.MatrixLayout.Arrangement;
+import org.gngtree.formats.matrix.MatrixLayout.Arrangement;
+import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.RowBatch;
+import org.gngtree.formats.reader.RowReader;
 import org.gngtree.formats.storage.InputFile;
 
 /** Reads the rows of a binary file whose rows all have the same size, through one buffer of 1 MiB. */
-final class MatrixReader implements RowReader {
+public final class MatrixReader implements RowReader {
     private static final int BUFFER_BYTES = 1 << 20;
 
     private final BinaryFile file;
@@ -18,11 +21,11 @@ final class MatrixReader implements RowReader {
 
     /** Derives the layout of a file from its header. */
     @FunctionalInterface
-    interface LayoutParser {
+    public interface LayoutParser {
         MatrixLayout parseLayout(BinaryFile file) throws IOException;
     }
 
-    MatrixReader(BinaryFile file, MatrixLayout layout) throws IOException {
+    public MatrixReader(BinaryFile file, MatrixLayout layout) throws IOException {
         this.file = file;
         this.layout = layout;
         dimension = RowReader.checkDimension(file.getLocation(), layout.dimension());
@@ -31,7 +34,7 @@ final class MatrixReader implements RowReader {
                 .order(layout.byteOrder());
     }
 
-    static MatrixReader open(InputFile input, LayoutParser parser) throws IOException {
+    public static MatrixReader open(InputFile input, LayoutParser parser) throws IOException {
         BinaryFile file = new BinaryFile(input.getLocation(), input.openChannel());
         try {
             return new MatrixReader(file, parser.parseLayout(file));

@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.generator;
 
 /**
  * Randomly rotated Gaussians with centres uniform in [-1, 1). The deviation along axis i, counted from 1, is 1/i times

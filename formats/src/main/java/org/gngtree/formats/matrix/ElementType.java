@@ -1,11 +1,12 @@
-package org.gngtree.formats;
+package org.gngtree.formats.matrix;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import org.gngtree.formats.reader.RowBatch;
 
 /** The encodings of one coordinate in a binary file. */
-enum ElementType {
+public enum ElementType {
     UINT8('u', Byte.BYTES),
     UINT16('u', Short.BYTES),
     UINT32('u', Integer.BYTES),
@@ -18,7 +19,7 @@ enum ElementType {
     FLOAT32('f', Float.BYTES),
     FLOAT64('f', Double.BYTES);
 
-    static final String DESCRIPTION = "float16, float32, float64 or an integer type";
+    public static final String DESCRIPTION = "float16, float32, float64 or an integer type";
 
     /** Fewer elements, as in a row of a narrow HDF5 chunk, do not repay the creation of a buffer view. */
     private static final int MIN_BULK_COUNT = 16;
@@ -32,27 +33,27 @@ enum ElementType {
     }
 
     /** {@code kind} is NumPy's code: {@code u} for unsigned, {@code i} for signed and {@code f} for floating-point. */
-    static Optional<ElementType> findType(char kind, int byteCount) {
+    public static Optional<ElementType> findType(char kind, int byteCount) {
         return Arrays.stream(values())
                 .filter(type -> type.kind == kind && type.byteCount == byteCount)
                 .findFirst();
     }
 
-    static double convertUnsigned(long value) {
+    public static double convertUnsigned(long value) {
         return (double) value + (value < 0 ? 0x1p64 : 0);
     }
 
-    int getByteCount() {
+    public int getByteCount() {
         return byteCount;
     }
 
     /** Returns whether float32 represents every value of this type. */
-    boolean fitsFloat32() {
+    public boolean fitsFloat32() {
         return this == FLOAT32 || byteCount <= Short.BYTES;
     }
 
     /** Consumes {@code count} elements of {@code source}, and stores them {@code stride} apart from {@code firstIndex}. */
-    void decodeElements(ByteBuffer source, int count, RowBatch batch, int firstIndex, int stride) {
+    public void decodeElements(ByteBuffer source, int count, RowBatch batch, int firstIndex, int stride) {
         int endPosition = source.position() + count * byteCount;
         boolean isBulk = stride == 1 && count >= MIN_BULK_COUNT;
         if (this == FLOAT32 && isBulk) {

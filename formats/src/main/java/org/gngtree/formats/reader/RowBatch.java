@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.reader;
 
 import java.nio.DoubleBuffer;
 import java.nio.FloatBuffer;
@@ -11,15 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param values receives the float32 values, from {@code offset}
  * @param exactValues receives the values before rounding; null if no check needs them
  */
-record RowBatch(int dimension, float[] values, int offset, double @Nullable [] exactValues, List<String> labels) {
-    void setValue(int index, double value) {
+public record RowBatch(
+        int dimension, float[] values, int offset, double @Nullable [] exactValues, List<String> labels) {
+    public void setValue(int index, double value) {
         values[offset + index] = (float) value;
         if (exactValues != null) {
             exactValues[index] = value;
         }
     }
 
-    void setValues(int index, DoubleBuffer source, int count) {
+    public void setValues(int index, DoubleBuffer source, int count) {
         if (exactValues == null) {
             for (int position = index; position < index + count; position++) {
                 values[offset + position] = (float) source.get();
@@ -33,11 +34,11 @@ record RowBatch(int dimension, float[] values, int offset, double @Nullable [] e
     }
 
     /** Requires a batch without exact values, which is what a reader of float32 values receives. */
-    void setValues(int index, FloatBuffer source, int count) {
+    public void setValues(int index, FloatBuffer source, int count) {
         source.get(values, offset + index, count);
     }
 
-    double getExactValue(int row, int axis) {
+    public double getExactValue(int row, int axis) {
         int index = row * dimension + axis;
         return exactValues == null ? values[offset + index] : exactValues[index];
     }

@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.generator;
 
 import java.util.Arrays;
 

@@ -1,4 +1,4 @@
-package org.gngtree.formats;
+package org.gngtree.formats.reader;
 
 import java.io.IOException;
 import java.util.List;
@@ -10,11 +10,11 @@ public final class InvalidVectorFileException extends IOException {
 
     private final String[] columnNames;
 
-    InvalidVectorFileException(String file, String problem) {
+    public InvalidVectorFileException(String file, String problem) {
         this(file, problem, List.of());
     }
 
-    InvalidVectorFileException(String file, String problem, List<String> columnNames) {
+    public InvalidVectorFileException(String file, String problem, List<String> columnNames) {
         super(file + ": " + problem);
         this.columnNames = columnNames.toArray(String[]::new);
     }
@@ -25,12 +25,12 @@ public final class InvalidVectorFileException extends IOException {
     }
 
     /** Returns all columns of the file if an option names an absent one, and otherwise none. */
-    List<String> getColumnNames() {
+    public List<String> getColumnNames() {
         return List.of(columnNames);
     }
 
     /** Throws the storage failure, if any, that a library has wrapped in {@code failure}. The file may then be valid. */
-    static void rethrowSourceFailure(Throwable failure) throws SourceException {
+    public static void rethrowSourceFailure(Throwable failure) throws SourceException {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SourceException sourceFailure) {
                 throw sourceFailure;

@@ -1,13 +1,13 @@
-package org.gngtree.formats;
+package org.gngtree.formats.matrix;
 
 import java.io.IOException;
 import java.nio.ByteOrder;
 
 /** The {@code .fvecs} and {@code .bvecs} formats: per row a little-endian int32 dimension, then the values. */
-final class FvecsFormat {
+public final class FvecsFormat {
     private FvecsFormat() {}
 
-    static MatrixLayout parseLayout(BinaryFile file, ElementType elementType) throws IOException {
+    public static MatrixLayout parseLayout(BinaryFile file, ElementType elementType) throws IOException {
         long dimension =
                 Integer.toUnsignedLong(file.readHeader(0, Integer.BYTES).getInt());
         // A partial last row counts, so that the reader reports it as truncated.
