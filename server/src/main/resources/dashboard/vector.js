@@ -1,113 +1,92 @@
-// Parses a typed or pasted vector. The result never depends on the dimension, so a wrong length cannot change the values.
+// Parses a typed or pasted vector in the forms that docs/monitoring.md lists. Every character must belong to the form.
+// The result never depends on the dimension, so a wrong length cannot change the values.
 
-const POINT_NUMBER = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
-const COMMA_NUMBER = /^[+-]?\d+(,\d+)?(e[+-]?\d+)?$/i;
+const NUMBER = /^[+-]?(\d+\.?\d*|\d+,\d+|\.\d+)(e[+-]?\d+)?$/i;
 const THOUSANDS_NUMBER = /^[+-]?[1-9]\d{0,2},\d{3}$/;
+const INTEGER_PAIR = /^(0|[+-]?[1-9]\d*),(0|[1-9]\d*)$/;
 
-/** A number whose comma cannot separate two integers: a leading zero follows it, -0 precedes it, or it has an exponent. */
-const CERTAIN_COMMA_NUMBER = /,0\d|^-0,|e/i;
+const PRINTED_ARRAY = /^(?:(?:np\.)?array|(?:torch\.)?tensor)\((\[.*\])(?:,\s*\w+=[^[\]]*)?\)$/s;
+const BRACKETED_LIST = /^(?:\[\s*\[(.*)\]\s*\]|\[(.*)\]|\{(.*)\}|\((.*,.*)\))$/s;
+const WRAPPED_NUMBER = /^(?:"(.*)"|'(.*)'|np\.(?:float|u?int)\d+\((.*)\))$/;
 
-/** A single number in parentheses, which a spreadsheet's accounting format shows for a negative one. */
-const PARENTHESIZED_NUMBER = /(?<![\w.])\(\s*(\d*[.,]?\d+|\d+\.)(e[+\u2212-]?\d+)?\s*\)/i;
-const SEPARATOR = /\s*[,;]\s*|\s+/;
-const SEPARATOR_WITHOUT_COMMA = /\s*;\s*|\s+/;
+const LINE_BREAK = /\n/;
+const SPACES = /(?<![, ]) +(?![, ])/;
+const COMMA = /,/;
 
-/** Accepts a JSON array, a printed NumPy or PyTorch array, or a row or column of a spreadsheet. `name` is for errors. */
+/** A list has one separator: the first of these that occurs in it. */
+const SEPARATORS = [/;/, /\t/, LINE_BREAK, /(?<=["']) *, *(?=["'])/, SPACES, COMMA];
+
+/** Returns the numbers of `text`, or throws an error that starts with `name`. */
 export function parseVector(name, text) {
   if (/\.\.\.|…/.test(text)) {
     throw new Error(`${name} is abbreviated with '...'; print all of its values, in NumPy with tolist()`);
   }
-  const negativeNumber = text.match(PARENTHESIZED_NUMBER)?.[0];
-  if (negativeNumber !== undefined && !(negativeNumber === text.trim() && negativeNumber.includes(','))) {
-    throw new Error(`${name} is ambiguous: '${negativeNumber}' may be negative; write a minus sign, or omit the parentheses`);
-  }
-  if (/\][\s,;]*\[|\)[\s,;]*\(/.test(text)) {
-    throw new Error(`${name} has several rows; enter one`);
-  }
-  if (!/[[({]/.test(text)) {
-    checkCells(name, text.trim());
-  }
-  const list = extractValueList(text);
+  const list = extractList(text.trim().replaceAll('\u2212', '-'));
   if (list === '') {
     throw new Error(`${name} is empty`);
   }
-  return splitValues(name, list).map((value, index) => {
-    if (value === '') {
-      throw new Error(`${name} has no value at index ${index}`);
-    }
-    return parseNumber(name, value);
-  });
+  const separator = SEPARATORS.find((candidate) => candidate.test(list)) ?? LINE_BREAK;
+  const fields = list.split(separator).map((field) => field.trim().replace(WRAPPED_NUMBER, '$1$2$3'));
+  checkSingleRow(name, list, separator, fields);
+  if (fields.includes('')) {
+    throw new Error(`${name} has no value at index ${fields.indexOf('')}`);
+  }
+  if (separator === COMMA && /\d,\d/.test(list) && /, /.test(list)) {
+    throw new Error(`${name} is ambiguous: only some of its commas precede a space, so the others may be decimal commas; `
+      + 'write either 0.5, 1.25 or 0,5; 1,25');
+  }
+  // This is what splitting leaves of a single number such as 0,05, 1 000 or -0,5.
+  const fragment = fields.find((field) => /^0\d/.test(field) || (field === '-0' && /-0,\d/.test(list)));
+  if ((separator === COMMA || separator === SPACES) && fragment !== undefined) {
+    throw new Error(`${name} is ambiguous: '${fragment}' may be part of a number with a decimal comma or a thousands `
+      + 'separator; write numbers like 0.05 and 1000');
+  }
+  return parseNumbers(name, fields);
 }
 
 /** Accepts a decimal point or a decimal comma. A number field may drop the comma, and so read 0,25 as 25. */
 export function parseScalar(name, text) {
-  checkDecimalCommas(name, [text.trim()]);
-  return parseNumber(name, text);
+  return parseNumbers(name, [text.trim()])[0];
 }
 
-/** Throws unless `text`, which has no brackets, is one row or one column without an empty cell. A row may continue after a separator. */
-function checkCells(name, text) {
-  if (/\t *\t|\n\s*\n/.test(text)) {
-    throw new Error(`${name} has an empty cell`);
-  }
-  const lines = text.split(/(?<![,;]\s*)\n/).map((line) => line.trim());
-  if (lines.length === 1) {
-    return;
-  }
-  if (lines.some((line) => SEPARATOR_WITHOUT_COMMA.test(line) || (line.includes(',') && !COMMA_NUMBER.test(line.replaceAll('"', '').replace('\u2212', '-'))))) {
+/**
+ * Removes the brackets, a final separator, and the line feeds that continue a row: inside brackets or after a separator.
+ * The latter become carriage returns, which separate nothing and are trimmed from the fields.
+ */
+function extractList(text) {
+  const array = text.replace(PRINTED_ARRAY, '$1');
+  const list = array.replace(BRACKETED_LIST, '$1$2$3$4').trim().replace(/([,;])\s*\n\s*/g, '$1\r').replace(/[,;]$/, '');
+  return BRACKETED_LIST.test(array) ? list.replace(/\s*\n\s*/g, ' ') : list;
+}
+
+/** Throws unless `list` is one row or one column. */
+function checkSingleRow(name, list, separator, fields) {
+  const isColumn = separator === LINE_BREAK && fields.every((field) => NUMBER.test(field) || !/[ ,]/.test(field));
+  if (/\][\s,;]*\[|\)[\s,;]*\(/.test(list) || (LINE_BREAK.test(list) && !isColumn)) {
     throw new Error(`${name} has several rows; enter one`);
   }
-  if (lines.every((line) => line.includes(',')) && !lines.some((line) => CERTAIN_COMMA_NUMBER.test(line))
-    && !lines.every((line) => line.startsWith('0,'))) {
-    throw new Error(`${name} is ambiguous: '${lines[0]}' may be a number with a decimal comma or one of several rows; `
+  if (LINE_BREAK.test(list) && fields.every((field) => INTEGER_PAIR.test(field))
+    && !fields.every((field) => field.startsWith('0,'))) {
+    throw new Error(`${name} is ambiguous: '${fields[0]}' may be a number with a decimal comma or one of several rows; `
       + 'separate the values of one vector with semicolons');
   }
 }
 
-/** Throws if every comma in `fields` may also separate thousands. */
-function checkDecimalCommas(name, fields) {
+function parseNumbers(name, fields) {
+  const values = fields.map((field) => parseNumber(name, field));
   const commaFields = fields.filter((field) => field.includes(','));
-  if (commaFields.length > 0 && commaFields.every((field) => THOUSANDS_NUMBER.test(field))) {
+  const hasPoint = fields.some((field) => field.includes('.'));
+  if (commaFields.length > 0 && (hasPoint || commaFields.every((field) => THOUSANDS_NUMBER.test(field)))) {
     throw new Error(`${name} is ambiguous: the comma in '${commaFields[0]}' may be a decimal comma or a thousands separator; `
       + `write either ${commaFields[0].replace(',', '.')} or ${commaFields[0].replace(',', '')}`);
   }
+  return values;
 }
 
-function parseNumber(name, text) {
-  const value = text.trim().replace(',', '.');
-  if (!POINT_NUMBER.test(value) || !Number.isFinite(Number(value))) {
-    throw new Error(`${name} contains '${text}', which is not a finite number`);
+function parseNumber(name, field) {
+  const value = Number(field.replace(',', '.'));
+  if (!NUMBER.test(field) || !Number.isFinite(value)) {
+    throw new Error(`${name} contains '${field}', which is not a finite number like -1234.5 or 1e-3`);
   }
-  return Number(value);
-}
-
-/** Removes calls such as `np.float32(`, keyword arguments such as `dtype=float32`, brackets, quotes and a final separator. */
-function extractValueList(text) {
-  return text
-    .replace(/\]\s*,\s*\w+\s*=[^[\]]*\)\s*$/, ']')
-    .replace(/\b[a-z][\w.]*\(/gi, '(')
-    .replace(/["']\s*,|,\s*["']/g, ';')
-    .replace(/[[\](){}"']/g, ' ')
-    .replaceAll('\u2212', '-')
-    .replace(/[,;]\s*$/, '')
-    .trim();
-}
-
-/** A comma between digits is a decimal comma if only semicolons or white space separate the values. */
-function splitValues(name, list) {
-  const fields = list.split(SEPARATOR_WITHOUT_COMMA);
-  const commaField = fields.find((field) => /\d,\d/.test(field));
-  if (commaField === undefined || fields.length === 1) {
-    return list.split(SEPARATOR);
-  }
-  if (fields.every((field) => COMMA_NUMBER.test(field))) {
-    checkDecimalCommas(name, fields);
-    return fields;
-  }
-  const hasOtherSeparator = list.split(/[,\n]/).some((value) => SEPARATOR_WITHOUT_COMMA.test(value.trim()));
-  if (hasOtherSeparator || list.split(/, +/).every((value) => COMMA_NUMBER.test(value))) {
-    throw new Error(`${name} is ambiguous: a comma in '${commaField}' may be a decimal comma or a separator; `
-      + 'write either 0.5, 1.25 or 0,5; 1,25');
-  }
-  return list.split(SEPARATOR);
+  return value;
 }

@@ -176,21 +176,37 @@ class QueryFormIT extends DashboardFixture {
         openForm();
         return Stream.of(
                 createRefusalTest("0,5;1,25", "vector [0.5, 1.25] has dimension 2, but prints has dimension 4"),
-                createRefusalTest("0,5, 1,25", "a comma in '0,5,' may be a decimal comma or a separator"),
-                createRefusalTest("1.234,5;2;3", "a comma in '1.234,5' may be a decimal comma or a separator"),
+                createRefusalTest("0,5, 1,25", "the others may be decimal commas"),
+                createRefusalTest("1.234,5;2;3", "contains '1.234,5'"),
                 createRefusalTest("1,234\t5,678\t1\t2", "may be a decimal comma or a thousands separator"),
                 createRefusalTest(
                         "1200,3400\n560,780\n1,2\n3,4", "a number with a decimal comma or one of several rows"),
                 createRefusalTest("1\t2\n3\t4", "vector has several rows"),
                 createRefusalTest("1.5,2\n3,4.5", "vector has several rows"),
                 createRefusalTest("(1, 2), (3, 4)", "vector has several rows"),
-                createRefusalTest("1\t\t2\t3\t4", "vector has an empty cell"),
-                createRefusalTest("(0.50)\t1.25\t(2.00)\t0.10", "'(0.50)' may be negative"),
-                createRefusalTest("(5.0E-01)\t1.2E+00\t2.0E+00\t1.0E-01", "'(5.0E-01)' may be negative"),
-                createRefusalTest("1.\t(5.)\t2.\t3.", "'(5.)' may be negative"),
+                createRefusalTest("1\t\t2\t3\t4", "vector has no value at index 1"),
+                createRefusalTest("(0.50)\t1.25\t(2.00)\t0.10", "contains '(0.50)'"),
+                createRefusalTest("(5.0E-01)\t1.2E+00\t2.0E+00\t1.0E-01", "contains '(5.0E-01)'"),
+                createRefusalTest("1.\t(5.)\t2.\t3.", "contains '(5.)'"),
                 createRefusalTest("1,2,,3,4", "vector has no value at index 2"),
                 createRefusalTest("[[1, 2], [3, 4]]", "vector has several rows"),
                 createRefusalTest("[1, 2, ..., 3, 4]", "vector is abbreviated"));
+    }
+
+    /** Each text has as many groups of digits as the dataset has axes, so the dimension check cannot refuse it. */
+    @TestFactory
+    Stream<DynamicTest> refusesAFormThatIsNotListed() throws InterruptedException {
+        openForm();
+        return Stream.of(
+                createRefusalTest("0,05", "'05' may be part of a number"),
+                createRefusalTest("1,000", "'000' may be part of a number"),
+                createRefusalTest("-0,5", "'-0' may be part of a number"),
+                createRefusalTest("1 024", "'024' may be part of a number"),
+                createRefusalTest("1'234.5", "contains '1'234.5'"),
+                createRefusalTest("1\u202f234", "contains '1\u202f234'"),
+                createRefusalTest("sqrt(4), exp(1)", "contains 'sqrt(4)'"),
+                createRefusalTest("exp([4, 1])", "contains 'exp([4'"),
+                createRefusalTest("[1, 2", "contains '[1'"));
     }
 
     @Test
