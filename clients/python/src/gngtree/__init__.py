@@ -3,6 +3,7 @@
 from ._client import Client
 from ._dataset import Dataset
 from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, UnavailableError
+from ._orphans import OrphanedFile, OrphanList, Orphans
 from ._records import Build, DatasetStatus, ImportedFile, OpenImport, Version
 from ._results import Hits, Neighbors
 
@@ -19,6 +20,9 @@ __all__ = [
     "Neighbors",
     "NotFoundError",
     "OpenImport",
+    "OrphanList",
+    "OrphanedFile",
+    "Orphans",
     "UnavailableError",
     "Version",
 ]

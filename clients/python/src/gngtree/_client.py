@@ -10,6 +10,7 @@ from ._errors import BuildError, UnavailableError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
 from ._http import HttpSender
+from ._orphans import Orphans
 from ._records import Build, DatasetStatus, OpenImport, parse_build, parse_dataset_status, parse_open_import
 from ._request import Request, create_write
 
@@ -88,6 +89,10 @@ class Client:
     def abort_import(self, import_id: int) -> None:
         """Discards an unfinished import and frees its disk space."""
         self._caller.execute_request(create_write("DELETE", f"/imports/{import_id:d}"))
+
+    def get_orphans(self) -> Orphans:
+        """Returns a handle for the files that a restore or a forced recovery has dropped from the catalog."""
+        return Orphans(self._caller)
 
     def get_build(self, build_id: int) -> Build:
         return parse_build(self._caller.execute_request(Request("GET", f"/builds/{build_id:d}")))

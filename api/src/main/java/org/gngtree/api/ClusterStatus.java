@@ -24,6 +24,7 @@ public record ClusterStatus(
      * @param heartbeatPending whether {@code alive} is false only because the leader is new, and has neither received
      *     a heartbeat of the node nor reached its timeout
      * @param release the release that the node last stated to the leader, even if it was refused; null if it has stated none
+     * @param orphanedFileCount its files of the {@link OrphanList}, as last reported
      */
     public record Node(
             String name,
@@ -35,5 +36,7 @@ public record ClusterStatus(
             boolean draining,
             int blobCount,
             long usableDiskBytes,
-            @Nullable String release) {}
+            @Nullable String release,
+            int orphanedFileCount,
+            long orphanedBytes) {}
 }

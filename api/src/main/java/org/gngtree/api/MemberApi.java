@@ -16,6 +16,13 @@ public interface MemberApi {
     /** {@code PUT /v1/nodes/{name}/draining?enabled=B}: starts or stops moving all data off a worker. */
     void setDraining(String worker, boolean draining, @Nullable String idempotencyKey);
 
-    /** {@code DELETE /v1/nodes/{name}}: forgets a stopped node, and declares the data on its disk lost. */
-    void removeNode(String node, @Nullable String idempotencyKey);
+    /**
+     * {@code DELETE /v1/nodes/{name}[?abandon_orphaned_files=true]}: forgets a stopped node, and declares the data on its disk lost.
+     * Unless {@code abandonOrphanedFiles}, that is refused for a worker that may hold files of the {@link OrphanList}.
+     */
+    void removeNode(String node, boolean abandonOrphanedFiles, @Nullable String idempotencyKey);
+
+    default void removeNode(String node, @Nullable String idempotencyKey) {
+        removeNode(node, false, idempotencyKey);
+    }
 }

@@ -42,7 +42,7 @@ class ConnectionOptionsTest {
 
     private static ClusterStatus.Node createNode(int index, NodeRole role, boolean alive) {
         return new ClusterStatus.Node(
-                "node-" + index, role, "zone", formatEndpoint(index), alive, false, false, 0, 0, null);
+                "node-" + index, role, "zone", formatEndpoint(index), alive, false, false, 0, 0, null, 0, 0);
     }
 
     private static String formatEndpoint(int index) {

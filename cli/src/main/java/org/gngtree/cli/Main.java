@@ -93,6 +93,7 @@ public final class Main {
         factories.put("scan", () -> new QueryCommand.Scan(console));
         factories.put("verify", () -> new VerifyCommand(console));
         factories.put("node", () -> new NodeCommands(console));
+        factories.put("orphan", () -> new OrphanCommands(console));
         factories.put("local", () -> new LocalCommands(console));
         factories.put("generate", () -> new GenerateCommand(console));
         factories.put("init", () -> new InitCommand(console));

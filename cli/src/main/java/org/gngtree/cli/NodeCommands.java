@@ -51,9 +51,13 @@ final class NodeCommands {
     @Command(name = "remove", description = "Forget a stopped node, and declare the data on its disk lost.")
     void removeNode(
             @Parameters(paramLabel = "NAME", description = "The node.") String name,
+            @Option(
+                            names = "--abandon-orphaned-files",
+                            description = "Remove a worker although it may hold files of 'orphan list'.")
+                    boolean abandonOrphanedFiles,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            client.removeNode(name, null);
+            client.removeNode(name, abandonOrphanedFiles, null);
             console.printResult(Map.of("removed", name));
         }
     }

@@ -24,6 +24,7 @@ public final class GngTreeClient
                 ScheduleCalls,
                 QueryCalls,
                 MemberCalls,
+                OrphanCalls,
                 AutoCloseable {
     private final HttpSender sender;
     private final ClusterConnection connection;

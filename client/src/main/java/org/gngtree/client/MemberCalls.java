@@ -35,9 +35,12 @@ public sealed interface MemberCalls extends MemberApi permits GngTreeClient {
     }
 
     @Override
-    default void removeNode(String node, @Nullable String idempotencyKey) {
+    default void removeNode(String node, boolean abandonOrphanedFiles, @Nullable String idempotencyKey) {
         getConnection()
-                .executeCall(ApiCall.create("DELETE", "/v1/nodes/" + ApiCall.encodeName(node))
+                .executeCall(ApiCall.create(
+                                "DELETE",
+                                "/v1/nodes/" + ApiCall.encodeName(node)
+                                        + (abandonOrphanedFiles ? "?abandon_orphaned_files=true" : ""))
                         .withIdempotencyKey(idempotencyKey));
     }
 }

@@ -225,7 +225,7 @@ final class EmulatedWorkers {
                             catalog.historyHash(),
                             catalog.revision() == 0,
                             hasHeartbeat
-                                    ? new Heartbeat(name, 1L << 50, 0, catalog.revision(), Set.of(), Set.of(), 0)
+                                    ? new Heartbeat(name, 1L << 50, 0, catalog.revision(), Set.of(), Set.of(), 0, null)
                                     : null,
                             Set.of()));
                     maxSyncNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -10,16 +11,11 @@ import org.gngtree.cluster.runtime.ReplicatedLog;
  * that clients still hold, so all of these continue in a range of their own.
  *
  * @param supersededEpochs the epochs whose loss the operator has accepted, in ascending order
- * @param supersededOwners empty in the command; the record in the catalog accumulates them
  */
-public record BeginEpoch(long epoch, List<Long> supersededEpochs, SupersededOwners supersededOwners)
-        implements Command {
+@JsonIgnoreProperties("supersededOwners") // Written by release 0.4.0.
+public record BeginEpoch(long epoch, List<Long> supersededEpochs) implements Command {
     /** Keeps the row ids of 2,800 epochs below 2^48, which is the limit for sorting them. */
     private static final long ROW_IDS_PER_EPOCH = 100_000_000_000L;
-
-    public BeginEpoch(long epoch, List<Long> supersededEpochs) {
-        this(epoch, supersededEpochs, SupersededOwners.NONE);
-    }
 
     /** Returns whether {@code catalog} has applied a command of {@code epoch}. */
     public static boolean hasBegun(Catalog catalog, long epoch) {
@@ -41,17 +37,12 @@ public record BeginEpoch(long epoch, List<Long> supersededEpochs, SupersededOwne
                 Stream.concat(supersededEpochs.stream(), inherited)
                         .distinct()
                         .sorted()
-                        .toList(),
-                SupersededOwners.fromCatalog(base).addRecovery(base, computeNumberFloor())));
+                        .toList()));
         for (Dataset dataset : base.datasets().values()) {
             editor.putDataset(
                     dataset.withInput(dataset.input().skipIds(epoch * ROW_IDS_PER_EPOCH, computeNumberFloor())));
         }
         return 0;
-    }
-
-    BeginEpoch withSupersededOwners(SupersededOwners owners) {
-        return new BeginEpoch(epoch, supersededEpochs, owners);
     }
 
     /** Returns the number above which the version numbers and file ids of this epoch lie. */

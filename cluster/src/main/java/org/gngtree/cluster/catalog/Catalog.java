@@ -13,6 +13,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.kernel.Hashes;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -32,6 +33,7 @@ import org.pcollections.TreePMap;
  * @param requiredRecovery the record of a loss of committed commands, or null if none was ever detected
  * @param epochStart the record of the latest forced recovery, or null if there was none since format 5
  * @param unrecordedChange the revision of the last change of the versions, until a {@link RecordCommit} covers it
+ * @param orphanReports the last report of each member that has sent one
  */
 public record Catalog(
         long revision,
@@ -48,7 +50,8 @@ public record Catalog(
         @Nullable Integer minReplicaCount,
         @Nullable RequireRecovery requiredRecovery,
         @Nullable BeginEpoch epochStart,
-        @Nullable Long unrecordedChange) {
+        @Nullable Long unrecordedChange,
+        SortedMap<String, OrphanReport> orphanReports) {
 
     public static final int MAX_REPLICA_COUNT = 3;
 
@@ -69,7 +72,8 @@ public record Catalog(
             null,
             null,
             null,
-            null);
+            null,
+            TreePMap.empty());
 
     /** Converts decoded maps once, so that an unchanged map keeps its identity across revisions. */
     public Catalog {
@@ -82,6 +86,14 @@ public record Catalog(
         blobs = TreePMap.fromSortedMap(blobs);
         idempotentResults = TreePMap.fromSortedMap(idempotentResults);
         tombstones = TreePMap.fromSortedMap(tombstones);
+        // Absent before format 6.
+        orphanReports = TreePMap.fromSortedMap(Objects.requireNonNullElse(orphanReports, TreePMap.empty()));
+    }
+
+    /** Returns a value that each restore and each forced recovery changes, and that is empty before the first. */
+    public String findHistoryId() {
+        long epoch = lastId / ReplicatedLog.TERMS_PER_EPOCH;
+        return epoch == 0 ? "" : "epoch-" + epoch;
     }
 
     /** Returns the position of the last applied command. */

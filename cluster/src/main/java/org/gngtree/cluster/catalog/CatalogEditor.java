@@ -22,6 +22,7 @@ public final class CatalogEditor {
     private TreePMap<String, Blob> blobs;
     private TreePMap<String, Catalog.IdempotentResult> idempotentResults;
     private TreePMap<String, Dataset.Tombstone> tombstones;
+    private TreePMap<String, OrphanReport> orphanReports;
     private @Nullable Integer minReplicaCount;
     private @Nullable RequireRecovery requiredRecovery;
     private @Nullable BeginEpoch epochStart;
@@ -39,6 +40,7 @@ public final class CatalogEditor {
         blobs = TreePMap.fromSortedMap(base.blobs());
         idempotentResults = TreePMap.fromSortedMap(base.idempotentResults());
         tombstones = TreePMap.fromSortedMap(base.tombstones());
+        orphanReports = TreePMap.fromSortedMap(base.orphanReports());
         minReplicaCount = base.minReplicaCount();
         requiredRecovery = base.requiredRecovery();
         epochStart = base.epochStart();
@@ -66,7 +68,8 @@ public final class CatalogEditor {
                 minReplicaCount,
                 requiredRecovery,
                 epochStart,
-                unrecordedChange);
+                unrecordedChange,
+                orphanReports);
     }
 
     /** Makes the command need a {@link RecordCommit} if it has added or retired a version, or deleted a dataset. */
@@ -163,8 +166,15 @@ public final class CatalogEditor {
         members = members.plus(member.descriptor().name(), member);
     }
 
+    void putOrphanReport(String memberName, OrphanReport report) {
+        if (members.containsKey(memberName)) {
+            orphanReports = orphanReports.plus(memberName, report);
+        }
+    }
+
     void removeMember(String name) {
         members = members.minus(name);
+        orphanReports = orphanReports.minus(name);
         for (Blob blob : base.blobs().values()) {
             if (blob.replicas().contains(name)) {
                 putBlob(blob);
@@ -174,10 +184,6 @@ public final class CatalogEditor {
 
     void putImport(Import changedImport) {
         imports = imports.plus(changedImport.id(), changedImport);
-        if (epochStart != null && changedImport.state().isCommitted()) {
-            epochStart = epochStart.withSupersededOwners(
-                    epochStart.supersededOwners().removeImport(changedImport.id()));
-        }
     }
 
     void removeImport(long id) {
@@ -229,10 +235,6 @@ public final class CatalogEditor {
     }
 
     void removeDataset(Dataset dataset) {
-        // Any file of the lost commands may hold rows of a dataset that predates the recovery.
-        if (epochStart != null && base.getGeneration(dataset.name()) <= base.computeNumberFloor()) {
-            epochStart = epochStart.withSupersededOwners(SupersededOwners.NONE);
-        }
         datasets = datasets.minus(dataset.name());
         tombstones = tombstones.plus(
                 dataset.name(),

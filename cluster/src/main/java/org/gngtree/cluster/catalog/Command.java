@@ -15,6 +15,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(MemberCommands.SetDraining.class),
     @JsonSubTypes.Type(MemberCommands.RemoveNode.class),
     @JsonSubTypes.Type(MemberCommands.ChangeReplicas.class),
+    @JsonSubTypes.Type(OrphanReport.RecordOrphanReports.class),
     @JsonSubTypes.Type(ImportCommands.BeginImport.class),
     @JsonSubTypes.Type(ImportCommands.AddChunks.class),
     @JsonSubTypes.Type(ImportCommands.DropChunks.class),

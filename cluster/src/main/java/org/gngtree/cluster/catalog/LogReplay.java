@@ -97,7 +97,8 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 catalog.minReplicaCount(),
                 catalog.requiredRecovery(),
                 catalog.epochStart(),
-                catalog.unrecordedChange());
+                catalog.unrecordedChange(),
+                TreePMap.empty());
     }
 
     /**

@@ -17,7 +17,7 @@ import org.gngtree.core.io.SectionWriter;
  * An immutable file with the labels of one chunk. Reading a label verifies one or two 1 KiB blocks of offsets and one or
  * two of text, whatever the size of the file. Not thread-safe.
  */
-final class LabelFile {
+public final class LabelFile {
     private static final String FORMAT_NAME = "labels";
     private static final int VERSION_INITIAL = 1;
     private static final int TEXT_RECORD_SIZE = 64;
@@ -26,7 +26,7 @@ final class LabelFile {
     private final Section text;
 
     /** Checks the header and the file size. Labels are verified as they are read. */
-    LabelFile(ByteSource source, String instanceId) throws IOException {
+    public LabelFile(ByteSource source, String instanceId) throws IOException {
         SectionReader reader = new SectionReader(source, createHeader(instanceId));
         ByteBuffer shape = Buffers.wrap(reader.readFrame());
         offsets = new Section(source, reader.skipRecords(Integer.BYTES, shape.getInt() + 1));
@@ -55,8 +55,12 @@ final class LabelFile {
         });
     }
 
+    public int countLabels() {
+        return offsets.layout.recordCount() - 1;
+    }
+
     /** Returns the label of {@code row}. Ascending rows share their reads. */
-    String readLabel(int row) throws IOException {
+    public String readLabel(int row) throws IOException {
         ByteBuffer bounds = Buffers.wrap(offsets.readBytes(row * Integer.BYTES, 2 * Integer.BYTES));
         int start = bounds.getInt();
         return new String(text.readBytes(start, bounds.getInt() - start), StandardCharsets.UTF_8);

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.gngtree.cluster.catalog.OrphanReport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells the leader periodically.
@@ -13,6 +15,7 @@ import java.util.Set;
  * @param missingBlobs the files that this revision places on the node, and that are absent or damaged
  * @param unlistedBlobs the files of this revision that the node holds although they are placed elsewhere
  * @param unreleasedFileCount the files on its disk, listed or not, that may hold the last copy of a row
+ * @param orphans null unless the catalog was ever restored or recovered
  */
 public record Heartbeat(
         String node,
@@ -21,7 +24,8 @@ public record Heartbeat(
         long reconciledRevision,
         Set<String> missingBlobs,
         Set<String> unlistedBlobs,
-        int unreleasedFileCount) {
+        int unreleasedFileCount,
+        @Nullable OrphanReport orphans) {
     public static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
 
     /** Limits the leader to about 330 heartbeats per second. See journal/control-plane-scale.md. */

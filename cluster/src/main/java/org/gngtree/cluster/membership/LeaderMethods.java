@@ -37,7 +37,8 @@ public final class LeaderMethods {
     private LeaderMethods() {}
 
     /** An attempt to remove a node. */
-    public record RemovalRequest(ClientRequest request, MemberCommands.RemoveNode command) {}
+    public record RemovalRequest(
+            ClientRequest request, MemberCommands.RemoveNode command, boolean abandonsOrphanedFiles) {}
 
     /** Asks for the changes after a revision. With {@code linearizable}, they include every earlier commit. */
     public record SyncRequest(

@@ -24,6 +24,7 @@ import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.catalog.OrphanReport;
 import org.gngtree.cluster.catalog.RecordCommit;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.Registration;
@@ -207,6 +208,9 @@ public final class Leadership {
                     && removal.request().findRefusal(catalog).isEmpty()) {
                 try {
                     prepareRemoval(catalog, command.node());
+                    if (!removal.abandonsOrphanedFiles()) {
+                        OrphanReport.checkRemoval(catalog, command.node());
+                    }
                 } catch (ApiException error) {
                     if (!Refusal.isDefinite(error)) {
                         throw error;

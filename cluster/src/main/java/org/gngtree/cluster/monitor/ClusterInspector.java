@@ -13,6 +13,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.OrphanReport;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.Leadership;
@@ -91,8 +92,13 @@ public final class ClusterInspector {
         NodeDescriptor descriptor = member.descriptor();
         boolean isPending = pendingNodes.contains(descriptor.name());
         Optional<Heartbeat> heartbeat = isPending ? Optional.empty() : leadership.findHeartbeat(descriptor.name());
+        Optional<OrphanReport> orphans = heartbeat
+                .map(Heartbeat::orphans)
+                .or(() -> Optional.ofNullable(
+                        leadership.getCatalog().orphanReports().get(descriptor.name())));
         int unreleasedFileCount = member.draining()
                 ? heartbeat.map(Heartbeat::unreleasedFileCount).orElse(0)
+                        + orphans.map(OrphanReport::uncopiedFileCount).orElse(0)
                 : 0;
         return new ClusterStatus.Node(
                 descriptor.name(),
@@ -104,6 +110,8 @@ public final class ClusterInspector {
                 member.draining(),
                 Math.max(blobCounts.getOrDefault(descriptor.name(), 0), unreleasedFileCount),
                 heartbeat.map(Heartbeat::usableDiskBytes).orElse(0L),
-                node.rpc().findRelease(descriptor.address()).orElse(null));
+                node.rpc().findRelease(descriptor.address()).orElse(null),
+                orphans.map(OrphanReport::fileCount).orElse(0),
+                orphans.map(OrphanReport::byteCount).orElse(0L));
     }
 }

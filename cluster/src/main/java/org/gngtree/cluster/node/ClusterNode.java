@@ -19,6 +19,8 @@ import org.gngtree.cluster.migration.ShardConverter;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.monitor.QueryStatisticsCollector;
 import org.gngtree.cluster.monitor.TreeBrowser;
+import org.gngtree.cluster.orphan.OrphanDrainer;
+import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.CatalogReader;
@@ -44,6 +46,7 @@ import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.DiskProbe;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.cluster.storage.MonitoredDisk;
+import org.gngtree.cluster.storage.OrphanedFiles;
 import org.gngtree.cluster.storage.ReplicaReconciler;
 import org.gngtree.cluster.verify.VersionVerifier;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,7 @@ public final class ClusterNode {
     private final BlobStore store;
     private final DiskProbe diskProbe;
     private final ReplicaReconciler reconciler;
+    private final OrphanDrainer orphanDrainer;
     private final CatalogReader catalogReader;
     private final VersionLoader versionLoader;
     private final RowServices rows;
@@ -82,7 +86,10 @@ public final class ClusterNode {
         rows = new RowServices(node, disk, store);
         ShardCache shards = new ShardCache(node, store, shardRoles, rows::createCodeFile);
         diskProbe = new DiskProbe(node.tasks(), store, disk);
-        reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe);
+        OrphanedFiles orphans = new OrphanedFiles(disk, runtime.scheduler(), store);
+        OrphanService orphanService = new OrphanService(node, store, orphans);
+        orphanDrainer = new OrphanDrainer(node, store, transfer, replicator, orphans, orphanService);
+        reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe, orphans);
         catalogReader = new CatalogReader(node);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
         rowPreloader = new RowPreloader(node, store, shardRoles);
@@ -115,6 +122,7 @@ public final class ClusterNode {
                         new TreeBrowser(node, catalogReader, manifests, shards)),
                 new NodeBuildApi(node, profiler),
                 new NodeScheduleApi(node),
+                orphanService,
                 new NodeMemberApi(node, new QueryStatisticsCollector(node, queryCounters), coordinator));
     }
 
@@ -130,6 +138,7 @@ public final class ClusterNode {
                 node.rpc().setDiskCheck(diskProbe::isHung, diskProbe::isProbeHung);
             }
             reconciler.start();
+            orphanDrainer.start();
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);
             // A worker with a hung or unreadable disk counts as down: builds avoid it, and its replicas are recreated.
             new HeartbeatSender(

@@ -22,6 +22,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.QuorumReadService;
 import org.gngtree.cluster.migration.ShardMigration;
 import org.gngtree.cluster.monitor.ClusterInspector;
+import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.repair.InputRepair;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -177,6 +178,11 @@ final class Coordinator {
                 isCurrent,
                 MAINTENANCE_INTERVAL,
                 new ShardMigration(node, leadership)::advanceMigration);
+        tasks.repeatWhile(
+                "Recording orphaned files",
+                isCurrent,
+                MAINTENANCE_INTERVAL,
+                () -> OrphanService.recordReports(leadership));
         tasks.repeatWhile("Repairing input", isCurrent, MAINTENANCE_INTERVAL, repair::runPass);
         tasks.repeatWhile("Aborting stalled imports", isCurrent, MAINTENANCE_INTERVAL, supervisor::abortStalledImports);
         tasks.repeatWhile(

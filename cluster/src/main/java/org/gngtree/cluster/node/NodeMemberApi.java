@@ -71,12 +71,13 @@ final class NodeMemberApi implements MemberApi {
     }
 
     @Override
-    public void removeNode(String name, @Nullable String idempotencyKey) {
+    public void removeNode(String name, boolean abandonOrphanedFiles, @Nullable String idempotencyKey) {
         String key = writes.resolveKey(idempotencyKey);
         catalogClient.submitCommand(
                 LeaderMethods.REMOVE_NODE,
                 new LeaderMethods.RemovalRequest(
                         ClientRequest.create(WriteRequests.resolveRequestId(key), "remove-node", name),
-                        new MemberCommands.RemoveNode(key, name)));
+                        new MemberCommands.RemoveNode(key, name),
+                        abandonOrphanedFiles));
     }
 }

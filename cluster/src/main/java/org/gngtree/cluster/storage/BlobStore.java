@@ -155,14 +155,7 @@ public final class BlobStore {
         return Tasks.tryAction(
                 "Checking " + blob.name(),
                 () -> streamBlob(blob.name(), workClass, source -> {
-                    CRC32C checksum = new CRC32C();
-                    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, blob.size()));
-                    for (long position = 0; position < blob.size(); position += buffer.limit()) {
-                        source.readFully(position, buffer.clear().limit((int)
-                                Math.min(BUFFER_BYTES, blob.size() - position)));
-                        checksum.update(buffer.flip());
-                    }
-                    if (source.getSize() != blob.size() || (int) checksum.getValue() != blob.checksum()) {
+                    if (source.getSize() != blob.size() || computeChecksum(source) != blob.checksum()) {
                         throw new CorruptDataException("the size or the checksum differs from the catalog");
                     }
                     if (!hasBlob(blob)) {
@@ -171,6 +164,25 @@ public final class BlobStore {
                     }
                     return true;
                 }));
+    }
+
+    /** Reads file {@code name}, which no catalog describes, and returns its size and checksum with no replicas. */
+    public Blob describeFile(String name) {
+        return streamBlob(
+                name,
+                Scheduler.WorkClass.DISK,
+                source -> new Blob(name, source.getSize(), computeChecksum(source), List.of(), 0));
+    }
+
+    private static int computeChecksum(ByteSource source) throws IOException {
+        long size = source.getSize();
+        CRC32C checksum = new CRC32C();
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, size));
+        for (long position = 0; position < size; position += buffer.limit()) {
+            source.readFully(position, buffer.clear().limit((int) Math.min(BUFFER_BYTES, size - position)));
+            checksum.update(buffer.flip());
+        }
+        return (int) checksum.getValue();
     }
 
     /** Stores {@code bytes} durably as blob {@code name}. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -15,26 +14,22 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.RowOrigin;
-import org.gngtree.cluster.catalog.SupersededOwners;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Backoff;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the files of this node that the catalog no longer needs. No other code deletes a blob. Used by one thread.
+ * Deletes the files of this node that the catalog no longer needs. Only a purge of orphaned files deletes a blob otherwise. Used by one thread.
  *
  * <p>A file that duplicates listed input is the last copy of its rows if the replicas of that input are damaged, which
  * nobody may know yet. It is therefore deleted only after an {@link InputCheck} that began when the deletion was due has
  * released it. A draining worker has its files checked at once as well, because the operator erases it when none is left. That
  * includes files that it keeps for an import, a build or the queries of a shard.
  *
- * <p>The irreplaceable files of {@link SupersededOwners} stay, but delay no drain.
+ * <p>{@link OrphanedFiles} stay.
  */
 final class GarbageCollector {
-    private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
 
     /** How long a file outlives its last reference. It exceeds the query timeout, so running queries keep their files. */
     private static final Duration DELETION_DELAY = Duration.ofSeconds(60);
@@ -43,21 +38,22 @@ final class GarbageCollector {
 
     private final NodeContext node;
     private final BlobStore store;
+    private final OrphanedFiles orphans;
     /** The unreferenced files, and the referenced ones that a drain has checked. */
     private Map<String, Garbage> garbage = Map.of();
 
     private @Nullable RunningCheck runningCheck;
     private int unreleasedFileCount;
-    private Set<Long> loggedOwnerIds = Set.of();
 
-    GarbageCollector(NodeContext node, BlobStore store) {
+    GarbageCollector(NodeContext node, BlobStore store, OrphanedFiles orphans) {
         this.node = node;
         this.store = store;
+        this.orphans = orphans;
     }
 
-    /** Returns whether a file awaits its deletion or a check. */
+    /** Returns whether a file awaits its deletion, a check or a marker. */
     boolean hasGarbage() {
-        return !garbage.isEmpty();
+        return !garbage.isEmpty() || orphans.hasUnsavedMarkers();
     }
 
     /** Returns the number of files with rows or labels, referenced or not, that no check has released. */
@@ -67,17 +63,24 @@ final class GarbageCollector {
 
     /** Deletes what is due and released, and starts a check of the rest. Does not wait for the network. */
     void deleteUnreferencedFiles(Catalog catalog) {
+        if (!orphans.hasHistory(catalog.findHistoryId())) {
+            // A check of an earlier history releases no file in this one.
+            garbage = Map.of();
+            runningCheck = null;
+        }
         finishCheck(catalog);
         Map<String, Garbage> remaining = new TreeMap<>();
         int unreleasedCount = 0;
         Member member = catalog.members().get(node.getName());
         boolean isDraining = member != null && member.draining();
-        Set<Long> supersededOwnerIds = new TreeSet<>();
-        for (String name : store.listBlobFiles()) {
+        List<String> blobNames = store.listBlobFiles();
+        orphans.updateMarkers(catalog, blobNames);
+        for (String name : blobNames) {
+            if (orphans.isMarked(name)) {
+                continue;
+            }
             boolean isReferenced = isReferenced(catalog, name);
-            if (!isReferenced && isSuperseded(catalog, name)) {
-                supersededOwnerIds.add(BlobNames.getOwnerId(name));
-            } else if (isReferenced && !(isDraining && isReleasableInUse(catalog, name))) {
+            if (isReferenced && !(isDraining && isReleasableInUse(catalog, name))) {
                 unreleasedCount += RowOrigin.fromFileName(catalog, name) instanceof RowOrigin.None ? 0 : 1;
             } else {
                 Garbage file = garbage.get(name);
@@ -91,7 +94,7 @@ final class GarbageCollector {
                 remaining.put(name, file);
             }
         }
-        logSupersededOwners(supersededOwnerIds);
+
         garbage = remaining;
         unreleasedFileCount = unreleasedCount;
         // In descending order, a row file precedes its index file.
@@ -101,26 +104,6 @@ final class GarbageCollector {
             }
         }
         startCheck(isDraining);
-    }
-
-    private static boolean isSuperseded(Catalog catalog, String name) {
-        return switch (BlobKind.fromName(name).getReplication()) {
-            case IRREPLACEABLE, BROADCAST ->
-                SupersededOwners.fromCatalog(catalog).containsId(BlobNames.getOwnerId(name));
-            case RECOMPUTABLE, LOCAL_CACHE -> false;
-        };
-    }
-
-    private void logSupersededOwners(Set<Long> ownerIds) {
-        if (!loggedOwnerIds.containsAll(ownerIds)) {
-            LOG.warn(
-                    "{} keeps the files blobs/ID-* of the imports and builds {}, which a forced recovery has dropped from"
-                            + " the catalog. A forced recovery of the superseded log restores them. Deleting any dataset that"
-                            + " predates the recovery deletes them",
-                    node.getName(),
-                    ownerIds);
-        }
-        loggedOwnerIds = ownerIds;
     }
 
     /** A chunk or label file that is still listed here must be counted until another worker has replaced this one. */
@@ -162,8 +145,7 @@ final class GarbageCollector {
     /** A lagging catalog errs on the safe side: it knows neither the newer owners nor that an owner has finished. */
     private boolean isReferenced(Catalog catalog, String name) {
         BlobKind.Replication replication = BlobKind.fromName(name).getReplication();
-        boolean isCache = replication == BlobKind.Replication.LOCAL_CACHE;
-        Blob blob = catalog.blobs().get(isCache ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
+        Blob blob = OrphanedFiles.findListedBlob(catalog, name);
         return catalog.isOwnerActive(BlobNames.getOwnerId(name))
                 || isUncommittedConversion(catalog, name)
                 || (blob != null

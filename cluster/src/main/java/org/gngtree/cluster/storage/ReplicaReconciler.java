@@ -34,6 +34,7 @@ public final class ReplicaReconciler {
     private final BlobTransfer transfer;
     private final ManifestCache manifests;
     private final DiskProbe diskProbe;
+    private final OrphanedFiles orphans;
     private final GarbageCollector collector;
     private final ReplicaMerger merger;
     private long reconciledChangeCount = -1;
@@ -41,15 +42,21 @@ public final class ReplicaReconciler {
     private volatile Assignment assignment = new Assignment(Map.of(), List.of());
 
     public ReplicaReconciler(
-            NodeContext node, BlobStore store, BlobTransfer transfer, ManifestCache manifests, DiskProbe diskProbe) {
+            NodeContext node,
+            BlobStore store,
+            BlobTransfer transfer,
+            ManifestCache manifests,
+            DiskProbe diskProbe,
+            OrphanedFiles orphans) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
         this.manifests = manifests;
         this.diskProbe = diskProbe;
-        this.collector = new GarbageCollector(node, store);
+        this.orphans = orphans;
+        this.collector = new GarbageCollector(node, store, orphans);
         this.merger = new ReplicaMerger(node, store, transfer);
-        this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), 0);
+        this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), 0, null);
     }
 
     public void start() {
@@ -102,7 +109,8 @@ public final class ReplicaReconciler {
                 catalog.revision(),
                 missingBlobs,
                 unlistedBlobs,
-                collector.getUnreleasedFileCount());
+                collector.getUnreleasedFileCount(),
+                orphans.createReport());
     }
 
     /** Returns 0 for a disk that has failed or is read-only, so that the leader places the missing files elsewhere. */

@@ -83,8 +83,8 @@ class FailureDetectorTest {
         for (int second = 0; second < secondCount; second++) {
             nanoTime += Duration.ofSeconds(1).toNanos();
             MEMBERS.subList(0, senderCount)
-                    .forEach(name ->
-                            detector.recordHeartbeat(new Heartbeat(name, 0, 0, 0, Set.of(), Set.of(), 0), nanoTime));
+                    .forEach(name -> detector.recordHeartbeat(
+                            new Heartbeat(name, 0, 0, 0, Set.of(), Set.of(), 0, null), nanoTime));
             detector.checkTimeouts(MEMBERS, nanoTime);
         }
     }

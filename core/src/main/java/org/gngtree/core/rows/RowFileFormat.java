@@ -19,7 +19,7 @@ public enum RowFileFormat {
     }
 
     /** Returns the format that is closest to the version in the header. {@link FileHeader#checkFile} refuses an unknown version. */
-    static RowFileFormat readFormat(ByteSource source) throws IOException {
+    public static RowFileFormat readFormat(ByteSource source) throws IOException {
         return FileHeader.readHeader(source).formatVersion() < WITH_IDS.formatVersion ? WITHOUT_IDS : WITH_IDS;
     }
 

@@ -15,6 +15,7 @@ final class ApiRoutes {
                         BuildRoutes.createRoutes(api),
                         ScheduleRoutes.createRoutes(api),
                         QueryRoutes.createRoutes(api),
+                        OrphanRoutes.createRoutes(api),
                         MemberRoutes.createRoutes(api))
                 .flatMap(List::stream)
                 .toList();

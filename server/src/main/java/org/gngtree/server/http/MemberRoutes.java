@@ -19,7 +19,10 @@ final class MemberRoutes {
                         request -> api.setDraining(
                                 request.getString("name"), request.getBoolean("enabled"), request.getIdempotencyKey())),
                 Route.createEmpty(
-                        "DELETE /v1/nodes/{name}",
-                        request -> api.removeNode(request.getString("name"), request.getIdempotencyKey())));
+                        "DELETE /v1/nodes/{name}?abandon_orphaned_files",
+                        request -> api.removeNode(
+                                request.getString("name"),
+                                request.getFlag("abandon_orphaned_files"),
+                                request.getIdempotencyKey())));
     }
 }

@@ -68,6 +68,12 @@ final class ClusterMetrics {
                         node.alive(),
                         tags);
             }
+            gauges.addValue(
+                    "gngtree.member.orphaned.files",
+                    "The files that the node keeps from before a restore or forced recovery",
+                    node.orphanedFileCount(),
+                    tags);
+            gauges.addValue("gngtree.member.orphaned.bytes", "The size of those files", node.orphanedBytes(), tags);
             if (node.role() == NodeRole.WORKER) {
                 gauges.addFlag(
                         "gngtree.member.draining", "Whether data is moving off the worker", node.draining(), tags);

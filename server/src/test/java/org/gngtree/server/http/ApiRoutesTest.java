@@ -85,7 +85,11 @@ class ApiRoutesTest {
                     GET /v1/datasets/d/tree?path=1.2&version=3&known_generation=4 | '' | 200 | getTreeNode["d",3,"1.2",4]
                     GET /v1/cluster/query-statistics/ | '' | 200 | getQueryStatistics
                     GET /v1/datasets/a+b;c | '' | 200 | getDataset["a+b;c"]
-                    DELETE /v1/nodes/w | '' | 204 | removeNode["w","key"]
+                    DELETE /v1/nodes/w | '' | 204 | removeNode["w",false,"key"]
+                    DELETE /v1/nodes/w?abandon_orphaned_files=true | '' | 204 | removeNode["w",true,"key"]
+                    GET /v1/orphans | '' | 200 | listOrphanedFiles
+                    GET /v1/nodes/w/orphans/f?first_row=5 | '' | 200 | readOrphanedRows["w","f",5]
+                    DELETE /v1/orphans/7 | '' | 200 | purgeOrphanedFiles[7]
                     """)
     void callsTheOperationOfEachRoute(String requestLine, String body, int expectedStatus, String expectedCall) {
         HttpResponse<String> response = fixture.sendRequest(requestLine, body, "Idempotency-Key", "key");

@@ -98,9 +98,10 @@ class MonitoringTest {
     @Test
     void exportsTheStateOfTheClusterOnTheLeader() {
         setNodeStatus(true, true);
-        var worker = new ClusterStatus.Node("worker-0", NodeRole.WORKER, "a", "", false, false, false, 4, 5000, null);
+        var worker = new ClusterStatus.Node(
+                "worker-0", NodeRole.WORKER, "a", "", false, false, false, 4, 5000, null, 2, 300);
         var pendingWorker =
-                new ClusterStatus.Node("worker-1", NodeRole.WORKER, "a", "", false, true, false, 4, 0, null);
+                new ClusterStatus.Node("worker-1", NodeRole.WORKER, "a", "", false, true, false, 4, 0, null, 0, 0);
         fixture.results.put(
                 "getClusterStatus", new ClusterStatus("coordinator-0", 3, List.of(worker, pendingWorker), 2, 1, 7));
         fixture.results.put(

@@ -13,6 +13,7 @@ import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.membership.HistoryMarker;
+import org.gngtree.cluster.storage.OrphanedFiles;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -110,7 +111,9 @@ public final class FileMonitor implements ClusterListener {
                                         : name);
                 // Every node may keep the manifests of the retained versions.
                 boolean isExpected = blob == null
-                        ? HistoryMarker.isMarkerName(name) || marksDamagedFile(name, disk)
+                        ? HistoryMarker.isMarkerName(name)
+                                || OrphanedFiles.isHistoryMarkerName(name)
+                                || marksDamagedFile(name, disk)
                         : blob.replicas().contains(node.getName()) || BlobKind.MANIFEST.matchesName(name);
                 if (!isExpected) {
                     return name + " on " + node.getName() + " is garbage";

@@ -1,0 +1,47 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.SortedMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.NodeRole;
+
+/**
+ * A node's summary of its orphaned files. The catalog records the last one, so that it is known while the node is down.
+ *
+ * @param historyId the {@link Catalog#findHistoryId} with which the node has compared its files
+ * @param uncopiedFileCount those of the files that no drain has copied to enough other workers
+ */
+public record OrphanReport(String historyId, int fileCount, long byteCount, int uncopiedFileCount) {
+    /** Throws if {@code name} is a worker whose removal may lose orphaned files. */
+    public static void checkRemoval(Catalog catalog, String name) {
+        if (catalog.findHistoryId().isEmpty()
+                || catalog.requireMember(name).descriptor().role() != NodeRole.WORKER) {
+            return;
+        }
+        OrphanReport report = catalog.orphanReports().get(name);
+        if (report == null || !report.historyId.equals(catalog.findHistoryId())) {
+            throw createRefusal(
+                    name, "has not run since the last restore or forced recovery, and may hold orphaned files");
+        }
+        if (report.uncopiedFileCount > 0) {
+            throw createRefusal(name, "holds " + report.uncopiedFileCount + " orphaned files");
+        }
+    }
+
+    private static ApiException createRefusal(String name, String reason) {
+        return new ApiException(
+                ErrorCode.CONFLICT,
+                "worker '" + name + "' " + reason
+                        + ", which can be the last copies of imported rows; start and drain it,"
+                        + " or pass --abandon-orphaned-files (abandon_orphaned_files=true)");
+    }
+
+    /** Records the reports of members, by name. */
+    public record RecordOrphanReports(SortedMap<String, OrphanReport> reports) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            reports.forEach(editor::putOrphanReport);
+            return 0;
+        }
+    }
+}

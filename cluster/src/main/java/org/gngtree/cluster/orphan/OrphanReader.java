@@ -1,0 +1,85 @@
+package org.gngtree.cluster.orphan;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.OrphanedRows;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.label.LabelFile;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.rows.RowFileFormat;
+import org.gngtree.core.rows.RowFileIds;
+import org.gngtree.core.shard.ChunkFile;
+import org.gngtree.core.shard.ShardShape;
+
+/** Decodes a page of the rows of a file without a catalog. Every block is verified against its checksum. */
+final class OrphanReader {
+    private static final int MAX_ROW_COUNT = 4096;
+    private static final int MAX_VALUE_COUNT = 1 << 18;
+
+    private OrphanReader() {}
+
+    static OrphanedRows readRows(ByteSource source, String name, int firstRow) throws IOException {
+        return switch (BlobKind.fromName(name)) {
+            case CHUNK, PARTIAL -> readChunk(ChunkFile.open(source, name), firstRow);
+            case LABELS -> readLabels(new LabelFile(source, name), firstRow);
+            case ROWS -> readRowFile(source, name, firstRow);
+            case INDEX, CELLS, SHARD, MANIFEST, CHECKPOINT -> throw createRefusal(name);
+        };
+    }
+
+    /** A row that a partial chunk lacks has no vector. */
+    private static OrphanedRows readChunk(ChunkFile file, int firstRow) throws IOException {
+        List<OrphanedRows.Row> rows = new ArrayList<>();
+        file.visitRows(
+                selectRows(firstRow, file.getRowCount(), file.getDimension()),
+                (values, _) -> rows.add(new OrphanedRows.Row(
+                        null, Float.isNaN(values[0]) ? null : Arrays.copyOf(values, file.getDimension()), null)));
+        return new OrphanedRows(file.getRowCount(), rows);
+    }
+
+    private static OrphanedRows readLabels(LabelFile file, int firstRow) throws IOException {
+        List<OrphanedRows.Row> rows = new ArrayList<>();
+        for (int row : selectRows(firstRow, file.countLabels(), 1)) {
+            rows.add(new OrphanedRows.Row(null, null, file.readLabel(row)));
+        }
+        return new OrphanedRows(file.countLabels(), rows);
+    }
+
+    private static OrphanedRows readRowFile(ByteSource source, String name, int firstRow) throws IOException {
+        if (RowFileFormat.readFormat(source) != RowFileFormat.WITH_IDS) {
+            throw createRefusal(name);
+        }
+        RowFileIds ids = new RowFileIds(source, name);
+        ShardShape shape = ids.getShape();
+        int rowCount = Math.toIntExact(shape.getRowCount());
+        int[] rowIndexes = selectRows(firstRow, rowCount, shape.dimension());
+        List<OrphanedRows.Row> rows = new ArrayList<>();
+        RowFile.openDamaged(source, name, shape, RowFileFormat.WITH_IDS)
+                .visitRows(
+                        rowIndexes,
+                        (index, values) -> rows.add(new OrphanedRows.Row(
+                                ids.readId(rowIndexes[index]), Arrays.copyOf(values, shape.dimension()), null)));
+        if (ids.hasUnknownIds()) {
+            throw new CorruptDataException("a block of ids fails its checksum");
+        }
+        return new OrphanedRows(rowCount, rows);
+    }
+
+    private static int[] selectRows(int firstRow, int rowCount, int valuesPerRow) {
+        return IntStream.range(firstRow, rowCount)
+                .limit(Math.min(MAX_ROW_COUNT, MAX_VALUE_COUNT / valuesPerRow))
+                .toArray();
+    }
+
+    private static ApiException createRefusal(String name) {
+        return new ApiException(
+                ErrorCode.INVALID_REQUEST, "file " + name + " has no rows that can be read without its catalog");
+    }
+}

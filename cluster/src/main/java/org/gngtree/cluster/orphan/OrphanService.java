@@ -1,0 +1,188 @@
+package org.gngtree.cluster.orphan;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.OrphanApi;
+import org.gngtree.api.OrphanList;
+import org.gngtree.api.OrphanedFile;
+import org.gngtree.api.OrphanedRows;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.OrphanReport;
+import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.RequestContext;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.OrphanedFiles;
+
+/** Lists, reads and purges the {@link OrphanedFiles} of all nodes. Each request names the history for which it is meant. */
+public final class OrphanService implements OrphanApi {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final RpcMethod<String, NodeFiles> LIST =
+            RpcMethod.define("orphan.list", RpcMethod.Purpose.CONTROL, TIMEOUT, String.class, NodeFiles.class);
+    private static final RpcMethod<ReadRequest, OrphanedRows> READ = RpcMethod.define(
+            "orphan.read", RpcMethod.Purpose.REPLICATION, TIMEOUT, ReadRequest.class, OrphanedRows.class);
+    private static final RpcMethod<PurgeRequest, Boolean> PURGE =
+            RpcMethod.define("orphan.purge", RpcMethod.Purpose.CONTROL, TIMEOUT, PurgeRequest.class, Boolean.class);
+    private static final int NODE_CONCURRENCY = 32;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final OrphanedFiles orphans;
+
+    public OrphanService(NodeContext node, BlobStore store, OrphanedFiles orphans) {
+        this.node = node;
+        this.store = store;
+        this.orphans = orphans;
+        node.rpc().registerHandler(LIST, this::listLocalFiles);
+        node.rpc().registerHandler(READ, this::readLocalRows);
+        node.rpc().registerHandler(PURGE, this::purgeLocalFiles);
+    }
+
+    /** Commits the reports of the heartbeats that differ from those in the catalog. Runs on the leader. */
+    public static void recordReports(Leadership leadership) {
+        Catalog catalog = leadership.getCatalog();
+        SortedMap<String, OrphanReport> changedReports = new TreeMap<>();
+        for (String name : catalog.members().keySet()) {
+            leadership
+                    .findHeartbeat(name)
+                    .map(Heartbeat::orphans)
+                    .filter(report -> !report.equals(catalog.orphanReports().get(name)))
+                    .ifPresent(report -> changedReports.put(name, report));
+        }
+        if (!changedReports.isEmpty()) {
+            leadership.commitCommand(new OrphanReport.RecordOrphanReports(changedReports));
+        }
+    }
+
+    @Override
+    public OrphanList listOrphanedFiles() {
+        Catalog catalog = node.catalogClient().readLatest();
+        SortedMap<String, NodeFiles> filesByNode =
+                collectFiles(catalog, catalog.members().keySet());
+        Map<String, SortedMap<String, Long>> copiesByName =
+                new TreeMap<>(Comparator.comparingLong(BlobNames::getOwnerId)
+                        .thenComparingInt(BlobNames::getIndex)
+                        .thenComparing(Comparator.naturalOrder()));
+        filesByNode.forEach((holder, files) -> files.sizes.forEach((name, size) ->
+                copiesByName.computeIfAbsent(name, _ -> new TreeMap<>()).put(holder, size)));
+        return new OrphanList(
+                copiesByName.entrySet().stream()
+                        .map(entry -> describeFile(entry.getKey(), entry.getValue()))
+                        .toList(),
+                catalog.members().keySet().stream()
+                        .filter(name -> !filesByNode.containsKey(name))
+                        .toList());
+    }
+
+    @Override
+    public OrphanedRows readOrphanedRows(String nodeName, String fileName, int firstRow) {
+        Arguments.checkRange("first_row", firstRow, 0, Integer.MAX_VALUE);
+        node.catalogClient().readLatest().requireMember(nodeName);
+        return node.peers().callNode(nodeName, READ, new ReadRequest(fileName, firstRow));
+    }
+
+    @Override
+    public OrphanList purgeOrphanedFiles(long ownerId) {
+        Catalog catalog = node.catalogClient().readLatest();
+        // A request that has waited in the socket of a paused node must not purge the files of a later recovery.
+        RequestContext.getCurrent().checkClientConnected();
+        checkOwnerFinished(catalog, ownerId);
+        PurgeRequest request = new PurgeRequest(catalog.findHistoryId(), catalog.revision(), ownerId);
+        callNodes(catalog.members().keySet(), PURGE, request);
+        return listOrphanedFiles();
+    }
+
+    /** Returns the files of those of {@code nodeNames} that reply. */
+    SortedMap<String, NodeFiles> collectFiles(Catalog catalog, Collection<String> nodeNames) {
+        return callNodes(nodeNames, LIST, catalog.findHistoryId());
+    }
+
+    private <Q, R> SortedMap<String, R> callNodes(Collection<String> nodeNames, RpcMethod<Q, R> method, Q request) {
+        SortedMap<String, R> replies = new ConcurrentSkipListMap<>();
+        node.tasks()
+                .mapParallel(
+                        nodeNames.stream()
+                                .filter(name -> !node.catalogClient().hasHeartbeatTimedOut(name))
+                                .toList(),
+                        NODE_CONCURRENCY,
+                        name -> Tasks.tryAction(
+                                "Calling " + name,
+                                () -> replies.put(name, node.peers().callNode(name, method, request))));
+        return replies;
+    }
+
+    private static OrphanedFile describeFile(String name, SortedMap<String, Long> sizesByNode) {
+        return new OrphanedFile(
+                name,
+                BlobNames.getOwnerId(name),
+                BlobKind.fromName(name).name().toLowerCase(Locale.ROOT),
+                BlobNames.getIndex(name),
+                Collections.max(sizesByNode.values()),
+                List.copyOf(sizesByNode.keySet()));
+    }
+
+    private NodeFiles listLocalFiles(String historyId) {
+        checkHistory(node.getCatalog(), historyId);
+        return new NodeFiles(orphans.listSizes());
+    }
+
+    private OrphanedRows readLocalRows(ReadRequest request) {
+        if (!orphans.isMarked(request.fileName)) {
+            throw new ApiException(
+                    ErrorCode.NOT_FOUND, "node '" + node.getName() + "' has no orphaned file " + request.fileName);
+        }
+        return store.readBlob(
+                request.fileName,
+                Scheduler.WorkClass.BACKGROUND,
+                source -> OrphanReader.readRows(source, request.fileName, request.firstRow));
+    }
+
+    private boolean purgeLocalFiles(PurgeRequest request) {
+        Catalog catalog = node.catalogClient().awaitRevision(request.revision);
+        checkHistory(catalog, request.historyId);
+        checkOwnerFinished(catalog, request.ownerId);
+        orphans.purgeFiles(catalog, request.ownerId);
+        return true;
+    }
+
+    private void checkHistory(Catalog catalog, String historyId) {
+        if (!catalog.findHistoryId().equals(historyId) || !orphans.hasHistory(historyId)) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    node.getName() + " has not compared its files with history '" + historyId + "'");
+        }
+    }
+
+    private static void checkOwnerFinished(Catalog catalog, long ownerId) {
+        if (ownerId <= catalog.lastId() && catalog.isOwnerActive(ownerId)) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "import or build " + ownerId
+                            + " is unfinished and may need its files; wait for it, or abort or cancel it");
+        }
+    }
+
+    /** See {@link OrphanedFiles#listSizes}. */
+    record NodeFiles(SortedMap<String, Long> sizes) {}
+
+    private record ReadRequest(String fileName, int firstRow) {}
+
+    private record PurgeRequest(String historyId, long revision, long ownerId) {}
+}

@@ -1,0 +1,254 @@
+package org.gngtree.cluster.storage;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.OrphanReport;
+import org.gngtree.cluster.catalog.RowOrigin;
+import org.gngtree.cluster.runtime.Disk;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files that this node keeps for an earlier history of the catalog. See journal/K254-orphaned-files.md.
+ *
+ * <p>When the node first sees another {@link Catalog#findHistoryId}, it marks each file that cannot be recomputed and that the new
+ * history has not committed. A marked file is deleted only by {@link #purgeFiles}. It loses its marker if the catalog commits it.
+ *
+ * <p>The state is in the names of empty files: {@code orphaned-<name>} for each marked file, and {@code history-<id>}, which is written
+ * after them. A crash in between repeats the comparison. Marked files keep their names, since a name determines its file's content.
+ *
+ * <p>Thread-safe, except that only the thread of the {@link GarbageCollector} calls {@link #updateMarkers}.
+ */
+public final class OrphanedFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(OrphanedFiles.class);
+    private static final String FILE_PREFIX = "orphaned-";
+    private static final String HISTORY_PREFIX = "history-";
+
+    private final Disk disk;
+    private final Scheduler scheduler;
+    private final BlobStore store;
+    private final Set<String> markedNames = new ConcurrentSkipListSet<>();
+    /** Null until the first update. */
+    private volatile @Nullable String historyId;
+
+    /** The marked files that an open import of this history has listed. Its dataset may be deleted before an update sees its commit. */
+    private final Set<String> listedNames = new HashSet<>();
+
+    private volatile Set<String> copiedNames = Set.of();
+    private boolean hasUnsavedMarkers;
+
+    public OrphanedFiles(Disk disk, Scheduler scheduler, BlobStore store) {
+        this.disk = disk;
+        this.scheduler = scheduler;
+        this.store = store;
+    }
+
+    public static boolean isHistoryMarkerName(String fileName) {
+        return fileName.startsWith(HISTORY_PREFIX);
+    }
+
+    /** Returns whether the files have been compared with a catalog of {@code expectedHistoryId}. */
+    public boolean hasHistory(String expectedHistoryId) {
+        return expectedHistoryId.equals(historyId);
+    }
+
+    /** Returns the sizes of the marked files by name. A file that is known to be damaged has size 0. */
+    public SortedMap<String, Long> listSizes() {
+        SortedMap<String, Long> sizes = new TreeMap<>();
+        Set<String> damagedNames = Set.copyOf(store.listDamagedNames());
+        for (String name : markedNames) {
+            if (store.isIntact(name) || damagedNames.contains(name)) {
+                sizes.put(name, store.getSize(name));
+            }
+        }
+        return sizes;
+    }
+
+    /** Durably marks the file {@code name}, which the caller then fetches. */
+    public void addMarker(String name) {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            createMarker(FILE_PREFIX + name);
+            disk.syncDirectory();
+            return markedNames.add(name);
+        });
+    }
+
+    /** Deletes the marked files of {@code ownerId} that {@code catalog} does not list. */
+    public void purgeFiles(Catalog catalog, long ownerId) {
+        for (String name : markedNames) {
+            if (BlobNames.getOwnerId(name) == ownerId && findListedBlob(catalog, name) == null) {
+                store.deleteBlob(name);
+                removeMarker(name);
+            }
+        }
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            disk.syncDirectory();
+            return true;
+        });
+    }
+
+    /** Records the files that a drain has copied to enough other workers. */
+    public void setCopiedNames(Set<String> names) {
+        copiedNames = names;
+    }
+
+    /** Returns null before the first update, and if the history has never changed. */
+    @Nullable
+    OrphanReport createReport() {
+        String reportedId = historyId;
+        if (reportedId == null || reportedId.isEmpty()) {
+            return null;
+        }
+        SortedMap<String, Long> sizes = listSizes();
+        return new OrphanReport(
+                reportedId,
+                sizes.size(),
+                sizes.values().stream().mapToLong(Long::longValue).sum(),
+                (int) sizes.keySet().stream()
+                        .filter(name -> !copiedNames.contains(name))
+                        .count());
+    }
+
+    public boolean isMarked(String name) {
+        return markedNames.contains(name);
+    }
+
+    /** Returns whether the disk has refused a marker. The files are protected nevertheless, and the next update tries again. */
+    boolean hasUnsavedMarkers() {
+        return hasUnsavedMarkers;
+    }
+
+    /** Compares {@code blobNames}, the files on the disk, with {@code catalog}. Must precede every deletion that it justifies. */
+    void updateMarkers(Catalog catalog, List<String> blobNames) {
+        if (catalog.revision() == 0) {
+            return;
+        }
+        String newHistoryId = catalog.findHistoryId();
+        if (!Objects.requireNonNullElseGet(historyId, this::loadMarkers).equals(newHistoryId)) {
+            listedNames.clear();
+            markUncommittedFiles(catalog, blobNames);
+            hasUnsavedMarkers = true;
+        }
+        historyId = newHistoryId;
+        for (String name : markedNames) {
+            if (catalog.blobs().containsKey(name)) {
+                listedNames.add(name);
+            }
+            Import owner = catalog.imports().get(BlobNames.getOwnerId(name));
+            if (isCommitted(catalog, name)
+                    || (listedNames.contains(name)
+                            && owner != null
+                            && owner.state().isCommitted())) {
+                Tasks.tryAction("Deleting the marker of " + name, () -> removeMarker(name));
+            }
+        }
+        if (hasUnsavedMarkers) {
+            hasUnsavedMarkers = !Tasks.tryAction(
+                    "Marking orphaned files",
+                    () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> saveMarkers(newHistoryId)));
+        }
+    }
+
+    private void markUncommittedFiles(Catalog catalog, List<String> blobNames) {
+        for (String name : blobNames) {
+            if (!isCommitted(catalog, name) && !isRecomputable(catalog, name)) {
+                markedNames.add(name);
+                if (BlobKind.ROWS.matchesName(name)) {
+                    // A row file of format 1 has its ids there.
+                    markedNames.add(BlobNames.getSiblingName(name, BlobKind.INDEX));
+                }
+            }
+        }
+        if (!markedNames.isEmpty()) {
+            LOG.warn(
+                    "The catalog was restored or recovered, and lacks {} files of this node; they stay until 'gngtree orphan purge'",
+                    listSizes().size());
+        }
+    }
+
+    /** The rows of a build that {@code catalog} records are in its input, which the {@link GarbageCollector} checks before a deletion. */
+    private static boolean isRecomputable(Catalog catalog, String name) {
+        return switch (BlobKind.fromName(name).getReplication()) {
+            case IRREPLACEABLE, BROADCAST -> false;
+            case RECOMPUTABLE, LOCAL_CACHE ->
+                !(RowOrigin.fromFileName(catalog, name) instanceof RowOrigin.UnknownBuild);
+        };
+    }
+
+    /** The earlier history may have committed an import that is open in this one, and that this one aborts. */
+    private static boolean isCommitted(Catalog catalog, String name) {
+        return findListedBlob(catalog, name) != null && !catalog.isOwnerActive(BlobNames.getOwnerId(name));
+    }
+
+    /** Returns the entry of {@code catalog} that justifies the file {@code name}: its own, or for a cache that of its index file. */
+    static @Nullable Blob findListedBlob(Catalog catalog, String name) {
+        boolean isCache = BlobKind.fromName(name).getReplication() == BlobKind.Replication.LOCAL_CACHE;
+        return catalog.blobs().get(isCache ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
+    }
+
+    /** Returns the saved history id, which equals none if a crash has left two. */
+    private String loadMarkers() {
+        List<String> fileNames = scheduler.runWork(Scheduler.WorkClass.DISK, disk::listFiles);
+        for (String name : listSuffixes(fileNames, FILE_PREFIX)) {
+            if (Collections.binarySearch(fileNames, name) >= 0) {
+                markedNames.add(name);
+            } else {
+                Tasks.tryAction("Deleting the marker of " + name, () -> removeMarker(name));
+            }
+        }
+        return String.join(",", listSuffixes(fileNames, HISTORY_PREFIX));
+    }
+
+    private boolean saveMarkers(String newHistoryId) throws IOException {
+        for (String name : markedNames) {
+            createMarker(FILE_PREFIX + name);
+        }
+        disk.syncDirectory();
+        createMarker(HISTORY_PREFIX + newHistoryId);
+        for (String savedId : listSuffixes(disk.listFiles(), HISTORY_PREFIX)) {
+            if (!savedId.equals(newHistoryId)) {
+                disk.deleteFile(HISTORY_PREFIX + savedId);
+            }
+        }
+        disk.syncDirectory();
+        return true;
+    }
+
+    private void createMarker(String markerName) throws IOException {
+        try {
+            disk.createFile(markerName).close();
+        } catch (FileAlreadyExistsException error) {
+            LOG.debug("{} exists already", markerName);
+        }
+    }
+
+    private void removeMarker(String name) {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            disk.deleteFile(FILE_PREFIX + name);
+            return markedNames.remove(name);
+        });
+    }
+
+    private static List<String> listSuffixes(List<String> fileNames, String prefix) {
+        return fileNames.stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length()))
+                .toList();
+    }
+}
