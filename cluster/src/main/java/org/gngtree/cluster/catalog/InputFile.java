@@ -7,7 +7,7 @@ import org.gngtree.api.ImportedFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An imported file: one or more chunks with consecutive ids.
+ * An imported file: one or more chunks with ascending ids.
  *
  * <p>Build ids grow with submission time, so an interval of them states which builds read the file. A build therefore
  * pins its input without listing it.
@@ -38,9 +38,7 @@ public record InputFile(
     }
 
     long countRows() {
-        return chunks.getLast().firstId()
-                + chunks.getLast().rowCount()
-                - chunks.getFirst().firstId();
+        return chunks.stream().mapToLong(Chunk::rowCount).sum();
     }
 
     FileIdentity toIdentity() {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.repair;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.ChunkFile;
 import org.gngtree.core.shard.RowChecksum;
@@ -54,7 +56,9 @@ public final class ChunkRestorer {
                 .requireBlob(lost.chunk().blobName());
         long pageBytes = 2L * SOURCE_CONCURRENCY * node.settings().transferBytes();
         try (var _ = node.memory()
-                .reserveBytes(MemoryPool.IMPORTS, original.size() + (long) rowCount * Long.BYTES + pageBytes)) {
+                .reserveBytes(
+                        MemoryPool.IMPORTS,
+                        original.size() + (long) rowCount * ChunkAssembly.BYTES_PER_ROW + pageBytes)) {
             ChunkAssembly assembly = new ChunkAssembly(lost);
             List<Search> searches = node
                     .tasks()
@@ -115,11 +119,9 @@ public final class ChunkRestorer {
 
     private Blob storeRows(LostChunk lost, Blob original, ChunkAssembly assembly) {
         boolean isComplete = assembly.countMissingRows() == 0;
-        float[] values = assembly.getValues();
-        long contentHash = node.scheduler()
-                .runWork(
-                        Scheduler.WorkClass.BACKGROUND,
-                        () -> RowChecksum.sumRows(RowBlock.wrap(lost.dimension(), 0, values)));
+        Contents contents = node.scheduler()
+                .runWork(Scheduler.WorkClass.BACKGROUND, () -> Contents.fromRows(assembly.finishRows()));
+        long contentHash = contents.hash;
         String name = isComplete ? original.name() : BlobNames.getPartialName(original.name(), contentHash);
         if (!isComplete && !store.isIntact(name)) {
             LOG.warn(
@@ -129,7 +131,7 @@ public final class ChunkRestorer {
         }
         try (TemporaryFile file = store.createTemporaryFile(original.size())) {
             file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                ChunkFile.write(output, name, lost.dimension(), values);
+                ChunkFile.write(output, name, lost.dimension(), contents.values, contents.ids);
                 return true;
             });
             if (isComplete && (contentHash != lost.chunk().getContentHash() || !file.matchesBlob(original))) {
@@ -137,6 +139,15 @@ public final class ChunkRestorer {
                         "the reconstructed rows of " + name + " differ from the checksums recorded at import");
             }
             return file.commitAs(name);
+        }
+    }
+
+    private record Contents(float[] values, ChunkIds ids, long hash) {
+        static Contents fromRows(RowBlock rows) {
+            return new Contents(
+                    rows.getValues(),
+                    ChunkIds.fromIds(Arrays.copyOf(rows.getIds(), rows.getRowCount())),
+                    RowChecksum.sumRows(rows));
         }
     }
 

@@ -24,6 +24,6 @@ record LostChunk(long revision, Chunk chunk, int dimension) {
     }
 
     boolean containsId(long id) {
-        return id >= chunk.firstId() && id < chunk.firstId() + chunk.rowCount();
+        return chunk.spansId(id);
     }
 }

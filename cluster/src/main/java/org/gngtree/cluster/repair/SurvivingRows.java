@@ -181,8 +181,11 @@ public final class SurvivingRows {
 
         Page readChunkFile(ByteSource source) throws IOException {
             Chunk chunk = lost.chunk();
-            ChunkFile file = ChunkFile.openDamaged(source, request.fileName, lost.dimension(), chunk.rowCount());
-            selectRows(chunk.rowCount(), row -> chunk.firstId() + row);
+            ChunkFile file = chunk.hasGaps()
+                    ? ChunkFile.openDamagedWithGaps(source, request.fileName, lost.dimension())
+                    : ChunkFile.openDamaged(source, request.fileName, lost.dimension(), chunk.rowCount());
+            selectRows(
+                    file.getRowCount(), row -> chunk.firstId() + file.getIds().getOffset(row));
             return readSelectedRows((rowIndexes, visitor) ->
                     file.visitRows(rowIndexes, (values, index) -> visitor.visitRow(index, values)));
         }

@@ -42,9 +42,7 @@ public final class ChunkLocator {
         for (int index = 0; index < sortedIds.length; ) {
             int start = index;
             Chunk chunk = dataset.input().findChunk(sortedIds[start]);
-            while (index < sortedIds.length
-                    && sortedIds[index] >= chunk.firstId()
-                    && sortedIds[index] < chunk.firstId() + chunk.rowCount()) {
+            while (index < sortedIds.length && chunk.spansId(sortedIds[index])) {
                 index++;
             }
             if (index == start) {

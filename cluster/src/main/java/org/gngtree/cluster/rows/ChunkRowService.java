@@ -90,7 +90,7 @@ public final class ChunkRowService {
 
     private ByteBuffer readRows(ReadRequest request) {
         int rowCount =
-                request.chunks.stream().mapToInt(chunk -> chunk.rows.length).sum();
+                request.chunks.stream().mapToInt(chunk -> chunk.offsets.length).sum();
         ByteBuffer reply = Codec.allocateBulk(rowCount * request.dimension * Float.BYTES);
         FloatBuffer destination = reply.asFloatBuffer();
         for (ChunkRows chunk : request.chunks) {
@@ -103,8 +103,10 @@ public final class ChunkRowService {
         String name = ChunkCopies.selectFileName(node.getCatalog(), store, chunk.blobName);
         try {
             files.readFile(name, source -> ChunkFile.open(source, name), file -> {
-                file.visitRows(chunk.rows, (values, index) -> {
-                    ChunkCopies.checkRowPresent(values, chunk.blobName, chunk.rows[index]);
+                int[] rows = new int[chunk.offsets.length];
+                Arrays.setAll(rows, index -> ChunkCopies.requireRow(file, chunk.blobName, chunk.offsets[index]));
+                file.visitRows(rows, (values, index) -> {
+                    ChunkCopies.checkRowPresent(values, chunk.blobName, chunk.offsets[index]);
                     visitor.accept(values, index);
                 });
                 return true;
@@ -132,7 +134,7 @@ public final class ChunkRowService {
             reply = Codec.allocateBulk(request.queryIndexes.length * Double.BYTES);
             rowOffsets = new int[request.chunks.size()];
             for (int index = 1; index < rowOffsets.length; index++) {
-                rowOffsets[index] = rowOffsets[index - 1] + request.chunks.get(index - 1).rows.length;
+                rowOffsets[index] = rowOffsets[index - 1] + request.chunks.get(index - 1).offsets.length;
             }
         }
 
@@ -163,8 +165,8 @@ public final class ChunkRowService {
         }
     }
 
-    /** Ascending rows of a chunk, counted from its start. A row may repeat. */
-    record ChunkRows(String blobName, int[] rows) {}
+    /** Ascending ids of a chunk, as offsets from its first id. An id may repeat. */
+    record ChunkRows(String blobName, int[] offsets) {}
 
     /**
      * Asks for one float64 per row: {@link Query#measureRow}.

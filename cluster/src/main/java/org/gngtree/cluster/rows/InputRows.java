@@ -165,7 +165,7 @@ public final class InputRows {
         return new Scatter<>(callStarter, node.scheduler(), hedgePolicy, planReplicas(locator, allRanges))
                 .describeItemsWith(range -> "input chunk " + range.chunk().blobName() + " (ids "
                         + range.chunk().firstId() + " to "
-                        + (range.chunk().firstId() + range.chunk().rowCount() - 1) + ")");
+                        + range.chunk().getLastId() + ")");
     }
 
     /**

@@ -30,10 +30,10 @@ record SortedIds(long[] ids, int[] originalIndexes) {
     List<ChunkRowService.ChunkRows> listChunkRows(List<ChunkLocator.IdRange> ranges) {
         List<ChunkRowService.ChunkRows> chunks = new ArrayList<>();
         for (ChunkLocator.IdRange range : ranges) {
-            int[] rows = new int[range.end() - range.start()];
-            Arrays.setAll(rows, index ->
+            int[] offsets = new int[range.end() - range.start()];
+            Arrays.setAll(offsets, index ->
                     (int) (ids[range.start() + index] - range.chunk().firstId()));
-            chunks.add(new ChunkRowService.ChunkRows(range.chunk().blobName(), rows));
+            chunks.add(new ChunkRowService.ChunkRows(range.chunk().blobName(), offsets));
         }
         return chunks;
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.ChunkFile;
 
@@ -47,7 +48,7 @@ public final class ChunkReader {
 
     /** Returns one row of the chunk. */
     public RowBlock readRow(int row) throws IOException {
-        return file.readRows(row, 1, chunk.firstId() + row);
+        return file.readRows(row, 1, chunk.firstId());
     }
 
     /** Passes {@code rowCount} rows from {@code firstRow} to {@code consumer}, in blocks that each overwrite the last. */
@@ -62,18 +63,15 @@ public final class ChunkReader {
         int blockRowCount = Math.clamp(preferredRowCount, BLOCK_BYTES / rowBytes, MAX_BLOCK_BYTES / rowBytes);
         RowBlock block = new RowBlock(dimension, Math.min(rowCount, blockRowCount));
         file.streamRows(firstRow, rowCount, block.getValues(), (start, count) -> {
-            numberRows(block, chunk.firstId() + start, count);
+            block.clear();
+            block.reserveRows(count);
+            file.getIds().numberRows(chunk.firstId(), start, block);
             consumer.accept(block);
         });
     }
 
-    private static void numberRows(RowBlock block, long firstId, int rowCount) {
-        block.clear();
-        block.reserveRows(rowCount);
-        long[] ids = block.getIds();
-        for (int row = 0; row < rowCount; row++) {
-            ids[row] = firstId + row;
-        }
+    public ChunkIds getIds() {
+        return file.getIds();
     }
 
     /** Like {@link #forEachBlock}, and returns the checksums of the rows. */

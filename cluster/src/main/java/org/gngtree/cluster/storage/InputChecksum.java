@@ -13,7 +13,7 @@ import org.gngtree.core.shard.RowChecksum;
  * disjoint sets of rows add up.
  *
  * @param rowChecksum the {@link RowChecksum} with the ids of the dataset, as a manifest has it
- * @param chunkChecksum the row checksum with the row indexes of each chunk as ids, as an import records it, weighted by
+ * @param chunkChecksum the row checksum with ids that count from the first of each chunk, as an import records it, weighted by
  *     the first id of the chunk
  */
 public record InputChecksum(long rowChecksum, long chunkChecksum) {

@@ -2,11 +2,14 @@ package org.gngtree.core.data;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A growable sequence of rows with their ids, stored row-major on the heap. Not thread-safe.
  *
  * <p>The backing arrays are exposed for kernels. They may be longer than the row count, and are replaced on growth.
+ *
+ * <p>Every method that copies rows from another block also copies their {@link RowPayloads}. No tree or checksum depends on those.
  */
 public final class RowBlock {
     public static final int MAX_DIMENSION = 2048;
@@ -15,6 +18,7 @@ public final class RowBlock {
     private long[] ids;
     private float[] values;
     private int rowCount;
+    private @Nullable RowPayloads payloads;
 
     /** Creates an empty block with space for {@code capacity} rows. */
     public RowBlock(int dimension, int capacity) {
@@ -50,8 +54,25 @@ public final class RowBlock {
         return ids;
     }
 
+    public long getId(int row) {
+        return ids[row];
+    }
+
     public float[] getValues() {
         return values;
+    }
+
+    /** Returns null if no row of this block has ever had a payload. */
+    public @Nullable RowPayloads findPayloads() {
+        return payloads;
+    }
+
+    /** Returns the payloads, which the first call allocates. */
+    public RowPayloads requirePayloads() {
+        if (payloads == null) {
+            payloads = new RowPayloads(ids.length);
+        }
+        return payloads;
     }
 
     /** Appends the row that starts at {@code source[offset]}. */
@@ -64,14 +85,13 @@ public final class RowBlock {
     /** Appends row {@code rowIndex} of {@code source}. */
     public void addRow(RowBlock source, int rowIndex) {
         addRow(source.ids[rowIndex], source.values, rowIndex * dimension);
+        copyPayloads(source, rowIndex, rowCount - 1, 1);
     }
 
     /** Appends all rows of {@code source}. */
     public void addRows(RowBlock source) {
-        ensureCapacity(rowCount + source.rowCount);
-        System.arraycopy(source.ids, 0, ids, rowCount, source.rowCount);
-        System.arraycopy(source.values, 0, values, rowCount * dimension, source.rowCount * dimension);
-        rowCount += source.rowCount;
+        int addedCount = source.rowCount;
+        copyRows(source, 0, reserveRows(addedCount), addedCount);
     }
 
     /** Appends rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]} of {@code source}. */
@@ -89,6 +109,7 @@ public final class RowBlock {
                     values,
                     (firstRow + position - start) * dimension,
                     runLength * dimension);
+            copyPayloads(source, rowIndexes[position], firstRow + position - start, runLength);
             position += runLength;
         }
     }
@@ -106,6 +127,15 @@ public final class RowBlock {
     public void copyRows(RowBlock source, int sourceRow, int targetRow, int count) {
         System.arraycopy(source.values, sourceRow * dimension, values, targetRow * dimension, count * dimension);
         System.arraycopy(source.ids, sourceRow, ids, targetRow, count);
+        copyPayloads(source, sourceRow, targetRow, count);
+    }
+
+    private void copyPayloads(RowBlock source, int sourceRow, int targetRow, int count) {
+        if (payloads != null || source.payloads != null) {
+            for (int index = 0; index < count; index++) {
+                requirePayloads().copyPayload(source.payloads, sourceRow + index, targetRow + index);
+            }
+        }
     }
 
     /** Appends {@code addedCount} rows whose ids and values the caller must set, and returns the index of the first. */
@@ -117,6 +147,9 @@ public final class RowBlock {
 
     /** Removes all rows and keeps the capacity. */
     public void clear() {
+        if (payloads != null) {
+            payloads.clearRows(rowCount);
+        }
         rowCount = 0;
     }
 
@@ -125,7 +158,7 @@ public final class RowBlock {
         return Math.toIntExact(Integer.BYTES + rowCount * (Long.BYTES + (long) dimension * Float.BYTES));
     }
 
-    /** Writes int32 row count, int64 ids and float32 values in the byte order of {@code buffer}. */
+    /** Writes int32 row count, int64 ids and float32 values in the byte order of {@code buffer}, and no payloads. */
     public void writeTo(ByteBuffer buffer) {
         buffer.putInt(rowCount);
         buffer.asLongBuffer().put(ids, 0, rowCount);
@@ -148,6 +181,9 @@ public final class RowBlock {
     private void ensureCapacity(int requiredRowCount) {
         if (requiredRowCount > ids.length) {
             int capacity = Math.max(requiredRowCount, ids.length + ids.length / 2);
+            if (payloads != null) {
+                payloads.setRowCapacity(capacity);
+            }
             ids = Arrays.copyOf(ids, capacity);
             values = Arrays.copyOf(values, Math.multiplyExact(capacity, dimension));
         }

@@ -77,7 +77,12 @@ public final class LocalBuilder {
             long startNanos = System.nanoTime();
             InputScanner input = new InputScanner(source, limits, pool);
             UpperTree root = UpperTree.createRoot(
-                    parameters, source.getDimension(), rowCount, 0, rowCount - 1, limits.subtreeRowLimit());
+                    parameters,
+                    source.getDimension(),
+                    rowCount,
+                    source.getFirstId(),
+                    source.getLastId(),
+                    limits.subtreeRowLimit());
             ThreadBuffers buffers = new ThreadBuffers(source.getDimension());
             UpperTree tree = new UpperTreeBuilder(input, pool, limits, buffers).growTree(root);
             LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath(), buffers);

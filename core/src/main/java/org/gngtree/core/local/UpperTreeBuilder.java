@@ -105,7 +105,7 @@ final class UpperTreeBuilder {
                 levels,
                 blocks -> pool.mapAll(blocks, block -> {
                     total.accumulateAndGet(
-                            level.countChildren(block.rows().getIds()[0], block.treeNodeIds()), ChildStatistics::merge);
+                            level.countChildren(block.rows()::getId, block.treeNodeIds()), ChildStatistics::merge);
                     return block;
                 }));
         return Objects.requireNonNull(total.get());

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.function.ObjIntConsumer;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
@@ -18,38 +19,55 @@ import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.io.SectionWriter;
 
 /**
- * An immutable file of input rows without ids. Rows are checksummed in blocks of about 1 KiB, so reading a sparse sample
+ * An immutable file of input rows and their {@link ChunkIds}. Rows are checksummed in blocks of about 1 KiB, so reading a sparse sample
  * costs little more than the sample. Thread-safe.
  */
 public final class ChunkFile implements Closeable {
     private static final String FORMAT_NAME = "chunk";
     private static final int VERSION_INITIAL = 1;
 
+    /** Adds a frame of ids. A chunk without gaps has the initial version, so that restoring it yields the recorded bytes. */
+    private static final int VERSION_ID_GAPS = 2;
+
     /** Covers the longest header and the first frame, whose five fields would otherwise take one direct read each. */
     private static final int PREFIX_SIZE = 1024;
 
     private final ByteSource source;
     private final int dimension;
+    private final ChunkIds ids;
     private final BlockLayout layout;
 
-    private ChunkFile(ByteSource source, int dimension, BlockLayout layout) {
+    private ChunkFile(ByteSource source, int dimension, ChunkIds ids, SectionReader reader) throws IOException {
         this.source = source;
         this.dimension = dimension;
-        this.layout = layout;
+        this.ids = ids;
+        layout = reader.skipRecords(dimension * Float.BYTES, ids.getRowCount());
     }
 
-    /** Writes the header, a frame with int32 dimension and int32 row count, and one record of float32 values per row. */
+    /** Writes rows with consecutive ids. */
     public static void write(OutputStream output, String instanceId, int dimension, float[] values) throws IOException {
         if (dimension < 1 || dimension > RowBlock.MAX_DIMENSION || values.length % dimension != 0) {
             throw new IllegalArgumentException("dimension must be 1 to %d and divide the value count %d, got %d"
                     .formatted(RowBlock.MAX_DIMENSION, values.length, dimension));
         }
-        int rowCount = values.length / dimension;
-        SectionWriter writer = new SectionWriter(output, createHeader(instanceId));
+        write(output, instanceId, dimension, values, ChunkIds.createConsecutive(values.length / dimension));
+    }
+
+    /**
+     * Writes the header, a frame with int32 dimension and int32 row count, a frame with {@code ids} if they have gaps, and
+     * one record of float32 values per id.
+     */
+    public static void write(OutputStream output, String instanceId, int dimension, float[] values, ChunkIds ids)
+            throws IOException {
+        int rowCount = ids.getRowCount();
+        SectionWriter writer = new SectionWriter(output, createHeader(instanceId, ids.hasGaps()));
         writer.writeFrame(Buffers.allocate(2 * Integer.BYTES)
                 .putInt(dimension)
                 .putInt(rowCount)
                 .array());
+        if (ids.hasGaps()) {
+            writer.writeFrame(ids.toBytes());
+        }
         writer.writeBlocks(
                 dimension * Float.BYTES,
                 rowCount,
@@ -62,9 +80,13 @@ public final class ChunkFile implements Closeable {
         long size = source.getSize();
         byte[] prefix = new byte[(int) Math.min(size, PREFIX_SIZE)];
         source.readFully(0, ByteBuffer.wrap(prefix));
-        ByteBuffer shape =
-                Buffers.wrap(new SectionReader(new ArrayByteSource(prefix), createHeader(instanceId)).readFrame());
-        ChunkFile file = openDamaged(source, instanceId, shape.getInt(), shape.getInt());
+        ByteSource prefixSource = new ArrayByteSource(prefix);
+        boolean hasGaps = FileHeader.readHeader(prefixSource).formatVersion() >= VERSION_ID_GAPS;
+        ByteBuffer shape = Buffers.wrap(new SectionReader(prefixSource, createHeader(instanceId, hasGaps)).readFrame());
+        int dimension = shape.getInt();
+        ChunkFile file = hasGaps
+                ? openDamagedWithGaps(source, instanceId, dimension)
+                : openDamaged(source, instanceId, dimension, shape.getInt());
         if (file.layout.getEndPosition() != size) {
             throw new CorruptDataException(
                     "file has %d bytes, expected %d".formatted(size, file.layout.getEndPosition()));
@@ -72,12 +94,28 @@ public final class ChunkFile implements Closeable {
         return file;
     }
 
-    /** Opens a file of a known shape without any check, so that its intact blocks can be read. */
+    /** Opens a file of a known shape and consecutive ids without any check, so that its intact blocks can be read. */
     public static ChunkFile openDamaged(ByteSource source, String instanceId, int dimension, int rowCount)
             throws IOException {
-        SectionReader reader = SectionReader.openDamaged(source, createHeader(instanceId));
+        return new ChunkFile(
+                source, dimension, ChunkIds.createConsecutive(rowCount), skipShape(source, instanceId, false));
+    }
+
+    /** Like {@link #openDamaged}, for a file with id gaps. Only its frame of ids must be intact. */
+    public static ChunkFile openDamagedWithGaps(ByteSource source, String instanceId, int dimension)
+            throws IOException {
+        SectionReader reader = skipShape(source, instanceId, true);
+        return new ChunkFile(source, dimension, ChunkIds.fromBytes(reader.readFrame()), reader);
+    }
+
+    private static SectionReader skipShape(ByteSource source, String instanceId, boolean hasGaps) throws IOException {
+        SectionReader reader = SectionReader.openDamaged(source, createHeader(instanceId, hasGaps));
         reader.skipFrame(2 * Integer.BYTES);
-        return new ChunkFile(source, dimension, reader.skipRecords(dimension * Float.BYTES, rowCount));
+        return reader;
+    }
+
+    public ChunkIds getIds() {
+        return ids;
     }
 
     public int getDimension() {
@@ -88,11 +126,13 @@ public final class ChunkFile implements Closeable {
         return layout.recordCount();
     }
 
-    /** Reads consecutive rows. The first row that is read, {@code firstRow}, gets the id {@code firstId}. */
+    /** Reads consecutive rows with their ids, given that row 0 has the id {@code firstId}. */
     public RowBlock readRows(int firstRow, int rowCount, long firstId) throws IOException {
-        float[] values = new float[rowCount * dimension];
-        readRows(firstRow, rowCount, values);
-        return RowBlock.wrap(dimension, firstId, values);
+        RowBlock rows = new RowBlock(dimension, rowCount);
+        rows.reserveRows(rowCount);
+        readRows(firstRow, rowCount, rows.getValues());
+        ids.numberRows(firstId, firstRow, rows);
+        return rows;
     }
 
     /** Reads consecutive rows to the start of {@code destination}. */
@@ -120,7 +160,7 @@ public final class ChunkFile implements Closeable {
         source.close();
     }
 
-    private static FileHeader createHeader(String instanceId) {
-        return new FileHeader(FORMAT_NAME, VERSION_INITIAL, instanceId);
+    private static FileHeader createHeader(String instanceId, boolean hasGaps) {
+        return new FileHeader(FORMAT_NAME, hasGaps ? VERSION_ID_GAPS : VERSION_INITIAL, instanceId);
     }
 }

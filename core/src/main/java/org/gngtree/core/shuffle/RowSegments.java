@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowPayloads;
 import org.gngtree.core.io.BitStream;
 import org.gngtree.core.io.RowPacker;
 import org.gngtree.core.kernel.Kernels;
@@ -13,6 +14,8 @@ import org.gngtree.core.tree.AssignedRows;
 /**
  * The wire form of assigned rows: a block of {@link RowPacker}, the count and the list of its distinct tree node ids as LEB128
  * integers, and a {@link BitStream} with each row's index in that list. A segment without rows has no bytes, and segments can be concatenated.
+ *
+ * <p>If the rows have {@link RowPayloads}, a zero byte precedes the count, followed by each row's LEB128 size and bytes.
  */
 public final class RowSegments {
     /** Bounds the rows that an encoder or a collector holds unpacked. */
@@ -20,6 +23,8 @@ public final class RowSegments {
 
     /** Keeps a block of short rows in the cache, and its list of tree node ids short. */
     private static final int MAX_BLOCK_ROW_COUNT = 256;
+
+    private static final byte PAYLOAD_MARKER = 0;
 
     private RowSegments() {}
 
@@ -44,10 +49,13 @@ public final class RowSegments {
             maxBlockRowCount = Math.min(MAX_BLOCK_ROW_COUNT, MAX_BLOCK_BYTES / (Long.BYTES + dimension * Float.BYTES));
         }
 
-        /** Allocates the buffer for {@code rowCount} more rows at once, instead of growing it. */
+        /** Allocates the buffer for {@code rowCount} more rows without payloads at once, instead of growing it. */
         public void reserveRows(int rowCount) {
-            int size = rowCount / maxBlockRowCount * getMaxBlockSize(maxBlockRowCount)
-                    + getMaxBlockSize(rowCount % maxBlockRowCount);
+            reserveBytes(rowCount / maxBlockRowCount * getMaxBlockSize(maxBlockRowCount)
+                    + getMaxBlockSize(rowCount % maxBlockRowCount));
+        }
+
+        private void reserveBytes(int size) {
             if (buffer.remaining() < size) {
                 int capacity = buffer.position() + size;
                 buffer = Buffers.allocate(capacity + capacity / 8).put(buffer.flip());
@@ -108,8 +116,27 @@ public final class RowSegments {
             if (rowCount > 0) {
                 reserveRows(rowCount);
                 packer.packRows(rows, buffer);
+                packPayloads(rowCount);
                 packTreeNodeIds(rowCount);
                 rows.clear();
+            }
+        }
+
+        private void packPayloads(int rowCount) {
+            RowPayloads payloads = rows.findPayloads();
+            if (payloads == null) {
+                return;
+            }
+            int size = 1;
+            for (int row = 0; row < rowCount; row++) {
+                size += Buffers.MAX_VARINT_SIZE + payloads.getSize(row);
+            }
+            // The size of a block covers the tree node ids that follow.
+            reserveBytes(size + getMaxBlockSize(rowCount));
+            buffer.put(PAYLOAD_MARKER);
+            for (int row = 0; row < rowCount; row++) {
+                Buffers.putVarint(buffer, payloads.getSize(row));
+                payloads.writePayload(row, buffer);
             }
         }
 
@@ -154,7 +181,17 @@ public final class RowSegments {
             while (buffer.hasRemaining()) {
                 scratch.clear();
                 packer.unpackRows(buffer, scratch);
+                if (buffer.get(buffer.position()) == PAYLOAD_MARKER) {
+                    unpackPayloads(buffer.position(buffer.position() + 1));
+                }
                 distributeRows(buffer);
+            }
+        }
+
+        private void unpackPayloads(ByteBuffer buffer) {
+            RowPayloads payloads = scratch.requirePayloads();
+            for (int row = 0; row < scratch.getRowCount(); row++) {
+                payloads.readPayload(row, buffer, (int) Buffers.getVarint(buffer));
             }
         }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
@@ -104,14 +105,15 @@ public final class Level {
         }
     }
 
-    /** Counts the rows whose tree node id is a child of this level. The row with {@code treeNodeIds[i]} has id {@code firstId + i}. */
-    public ChildStatistics countChildren(long firstId, int[] treeNodeIds) {
+    /** Counts the rows whose tree node id is a child of this level. The row with {@code treeNodeIds[i]} has the id that {@code idFunction} returns for i. */
+    public ChildStatistics countChildren(IntToLongFunction idFunction, int[] treeNodeIds) {
         ChildStatistics statistics = ChildStatistics.createEmpty(this);
         int childCount = getChildCount();
         for (int row = 0; row < treeNodeIds.length; row++) {
             int child = treeNodeIds[row] - firstChildNodeIds[0];
             if (child >= 0 && child < childCount) {
-                statistics.addRows(child, 1, firstId + row, firstId + row);
+                long id = idFunction.applyAsLong(row);
+                statistics.addRows(child, 1, id, id);
             }
         }
         return statistics;

@@ -1,6 +1,7 @@
 package org.gngtree.core.tree;
 
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowPayloads;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.kernel.NearestCentreFinder;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,11 @@ final class RowPartitioner {
     /** The child of each full page of the current node, in the order in which they were written. */
     private final int[] pageChildren;
 
+    /** The payload handles of {@link #rows}, or null if it has none, and those of {@link #pages}. */
+    private final long @Nullable [] payloadHandles;
+
+    private final long[] pageHandles;
+
     private int fullPageCount;
     private LeafAccumulator @Nullable [] leaves;
 
@@ -41,6 +47,9 @@ final class RowPartitioner {
         this.pageRowCount = Math.clamp(rowOrder.length / Splitter.MAX_CHILD_COUNT, 1, maxPageRowCount);
         this.pages = new RowBlock(rows.getDimension(), pageRowCount * Splitter.MAX_CHILD_COUNT);
         this.pageChildren = new int[rowOrder.length / pageRowCount];
+        RowPayloads payloads = rows.findPayloads();
+        this.payloadHandles = payloads == null ? null : payloads.getHandles();
+        this.pageHandles = new long[payloads == null ? 0 : pages.getIds().length];
     }
 
     /**
@@ -84,6 +93,9 @@ final class RowPartitioner {
                     pageRow * dimension,
                     dimension);
             pages.getIds()[pageRow] = batchIds[index];
+            if (payloadHandles != null) {
+                pageHandles[pageRow] = payloadHandles[rowOrder[position + index]];
+            }
             if (pendingRowCounts[child] == pageRowCount) {
                 writePage(child, nodeStart + fullPageCount * pageRowCount);
                 pageChildren[fullPageCount++] = child;
@@ -99,7 +111,11 @@ final class RowPartitioner {
         }
         for (int start = position; start < end; ) {
             int runLength = RowBlock.measureRun(rowOrder, start, end);
-            rows.copyRows(pages, child * pageRowCount + start - position, rowOrder[start], runLength);
+            int pageRow = child * pageRowCount + start - position;
+            rows.copyRows(pages, pageRow, rowOrder[start], runLength);
+            if (payloadHandles != null) {
+                System.arraycopy(pageHandles, pageRow, payloadHandles, rowOrder[start], runLength);
+            }
             start += runLength;
         }
         pendingRowCounts[child] = 0;

@@ -48,17 +48,8 @@ public final class SampleSelectors {
                 index -> SampleSelector.of(parameters, specs.get(treeNodeIds[index] - level.getFirstChildNodeId())));
     }
 
-    /** Returns the indexes of the selected rows, of which row i has the id {@code firstId + i} and {@code treeNodeIds[i]}. */
-    public int[] selectRows(long firstId, int[] treeNodeIds) {
-        return selectRows(row -> firstId + row, treeNodeIds);
-    }
-
-    /** Returns the indexes of the selected rows, of which row i has {@code ids[i]} and {@code treeNodeIds[i]}. */
-    public int[] selectRows(long[] ids, int[] treeNodeIds) {
-        return selectRows(row -> ids[row], treeNodeIds);
-    }
-
-    private int[] selectRows(IntToLongFunction idFunction, int[] treeNodeIds) {
+    /** Returns the indexes of the selected rows. Row i has {@code treeNodeIds[i]} and the id that {@code idFunction} returns for i. */
+    public int[] selectRows(IntToLongFunction idFunction, int[] treeNodeIds) {
         int[] rows = new int[treeNodeIds.length];
         int count = 0;
         for (int row = 0; row < rows.length; row++) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import org.gngtree.core.data.ByteSource;
@@ -50,6 +49,19 @@ class LocalBuilderTest {
     @EnumSource
     void degenerateInputLargerThanMemoryBuildsAndVerifies(InputKind kind) throws IOException {
         checkBuild(TestIndex.generateRows(kind, 4000, 7), 2, SPILLING_MEMORY_BYTES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 268435456", "2, 1000000"})
+    void rowsWithIdGapsBuildAndVerify(int threadCount, long memoryBytes) throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.MOSTLY_IDENTICAL, 30_000, 20);
+        Random random = new Random(1);
+        long id = 1L << 40;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            id += random.nextInt(10) == 0 ? random.nextInt(2, 5000) : 1;
+            rows.getIds()[row] = id;
+        }
+        checkBuild(rows, threadCount, memoryBytes);
     }
 
     @Test
@@ -177,6 +189,16 @@ class LocalBuilderTest {
         }
 
         @Override
+        public long getFirstId() {
+            return rows.getRowCount() == 0 ? 0 : rows.getId(0);
+        }
+
+        @Override
+        public long getLastId() {
+            return rows.getRowCount() == 0 ? -1 : rows.getId(rows.getRowCount() - 1);
+        }
+
+        @Override
         public void readBlocks(int maxBlockRowCount, BlockConsumer consumer) throws IOException {
             int dimension = rows.getDimension();
             for (int start = 0; start < rows.getRowCount(); start += maxBlockRowCount) {
@@ -184,8 +206,9 @@ class LocalBuilderTest {
                     throw new IOException("injected");
                 }
                 int end = Math.min(rows.getRowCount(), start + maxBlockRowCount);
-                consumer.acceptBlock(RowBlock.wrap(
-                        dimension, start, Arrays.copyOfRange(rows.getValues(), start * dimension, end * dimension)));
+                RowBlock block = new RowBlock(dimension, end - start);
+                block.copyRows(rows, start, block.reserveRows(end - start), end - start);
+                consumer.acceptBlock(block);
             }
         }
     }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
@@ -37,7 +38,7 @@ class ChunkFileTest {
         for (int trial = 0; trial < 50; trial++) {
             int firstRow = random.nextInt(rowCount + 1);
             int endRow = random.nextInt(firstRow, rowCount + 1);
-            RowBlock rows = chunk.readRows(firstRow, endRow - firstRow, 500);
+            RowBlock rows = chunk.readRows(firstRow, endRow - firstRow, 500L - firstRow);
             assertThat(rows.getIds())
                     .isEqualTo(LongStream.range(500, 500 + endRow - firstRow).toArray());
             assertThat(Arrays.mismatch(
@@ -137,6 +138,43 @@ class ChunkFileTest {
         assertThat(RowChecksum.sumRows(reversed)).as("two ids exchanged").isNotEqualTo(expected);
         rows.getValues()[5] = Math.nextUp(rows.getValues()[5]);
         assertThat(RowChecksum.sumRows(rows)).as("one value changed").isNotEqualTo(expected);
+    }
+
+    @Test
+    void keepsIdsWithGaps() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        long[] ids = LongStream.range(1L << 40, (1L << 40) + 600)
+                .filter(_ -> random.nextInt(3) > 0)
+                .toArray();
+        float[] values = InputKind.WHOLE_RANGE.generateValues(random, ids.length, 2);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        ChunkFile.write(output, "a", 2, values, ChunkIds.fromIds(ids));
+        ChunkFile chunk = openChunk(output.toByteArray());
+
+        assertThat((long) chunk.getIds().countAbsentIds()).isEqualTo(ids[ids.length - 1] - ids[0] + 1 - ids.length);
+        for (int offset = 0; offset < 610; offset++) {
+            assertThat(chunk.getIds().findRow(offset))
+                    .isEqualTo(Math.max(-1, Arrays.binarySearch(ids, ids[0] + offset)));
+        }
+        for (int row = 0; row < ids.length; row++) {
+            int endRow = random.nextInt(row, ids.length + 1);
+            RowBlock rows = chunk.readRows(row, endRow - row, ids[0]);
+            assertThat(ids[0] + chunk.getIds().getOffset(row)).isEqualTo(ids[row]);
+            assertThat(rows.getIds()).isEqualTo(Arrays.copyOfRange(ids, row, endRow));
+            assertThat(rows.getValues()).isEqualTo(Arrays.copyOfRange(values, 2 * row, 2 * endRow));
+        }
+        for (int position = 0; position < output.size(); position++) {
+            byte[] damaged = output.toByteArray();
+            damaged[position] ^= 1;
+            assertCorrupt(damaged);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 5", "5, 4", "0, 2147483647"})
+    void refusesIdsThatDoNotAscendOrAreTooFarApart(long firstId, long secondId) {
+        assertThatThrownBy(() -> ChunkIds.fromIds(new long[] {firstId, secondId}))
+                .hasMessageEndingWith("got %d after %d", secondId, firstId);
     }
 
     private static void assertCorrupt(byte[] file) {

@@ -23,13 +23,18 @@ import org.gngtree.core.tree.UpperTree;
 public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree>> subtrees) {
     public static final String INSTANCE_ID = "test";
 
-    /** @param rows rows with consecutive ids */
+    /** @param rows rows with ascending ids */
     public static TestIndex build(RowBlock rows, int leafSize, int subtreeRowLimit) throws IOException {
         TreeParameters parameters = new TreeParameters(1, leafSize);
         int rowCount = rows.getRowCount();
         long firstId = rowCount == 0 ? 0 : rows.getIds()[0];
         UpperTree tree = UpperTree.createRoot(
-                parameters, rows.getDimension(), rowCount, firstId, firstId + rowCount - 1, subtreeRowLimit);
+                parameters,
+                rows.getDimension(),
+                rowCount,
+                firstId,
+                rowCount == 0 ? -1 : rows.getId(rowCount - 1),
+                subtreeRowLimit);
         int[] treeNodeIds = new int[rowCount];
         while (tree.getOpenNodeIds().length > 0) {
             List<Splitter> splitters = new ArrayList<>();
@@ -39,7 +44,7 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
             }
             Level level = tree.createLevel(splitters);
             level.assignRows(rows, treeNodeIds);
-            tree = tree.grow(level, level.countChildren(firstId, treeNodeIds));
+            tree = tree.grow(level, level.countChildren(rows::getId, treeNodeIds));
         }
         ShardPlan plan = ShardPlan.pack(tree, subtreeRowLimit);
         List<List<Subtree>> subtrees = new ArrayList<>();

@@ -3,11 +3,21 @@ package org.gngtree.core.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowPayloads;
+import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.TestIndex;
+import org.gngtree.core.tree.AssignedRows;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.SubtreeBuilder;
+import org.gngtree.core.tree.TreeNode;
+import org.gngtree.core.tree.UpperTree;
 import org.junit.jupiter.api.Test;
 
 class RowSegmentsTest {
@@ -29,6 +39,54 @@ class RowSegmentsTest {
             new RowSegments.Collector(new int[] {300, 301}, collected).addSegments(encoder.finishSegment());
             assertThat(serializeBlocks(collected)).isEqualTo(serializeBlocks(expected));
         }
+    }
+
+    /** Blocks with and without payloads are mixed, as after a column was added to a dataset. */
+    @Test
+    void payloadsFollowTheirRowsIntoLeafOrderAndLeaveTheDigest() {
+        int rowCount = 6000;
+        RowBlock plainRows = TestIndex.generateRows(InputKind.CLUSTERS, rowCount, 8);
+        List<AssignedRows> blocks = new ArrayList<>();
+        for (int firstRow = 0; firstRow < rowCount; firstRow += 1000) {
+            RowBlock block = new RowBlock(8, 0);
+            for (int id = firstRow; id < firstRow + 1000; id++) {
+                block.addRow(plainRows, id);
+                ByteBuffer payload = createPayload(id);
+                if (payload.hasRemaining()) {
+                    block.requirePayloads().readPayload(id - firstRow, payload, payload.remaining());
+                }
+            }
+            blocks.add(AssignedRows.createAtRoot(block));
+        }
+        SortedRows sorted = new SortedRows(blocks, new ShardMap(1, new int[1]));
+        RowBlock collected = new RowBlock(8, 0);
+        RowSegments.Collector collector = new RowSegments.Collector(new int[1], List.of(collected));
+        for (int segment = 0; segment < sorted.getSegmentCount(); segment++) {
+            collector.addSegments(sorted.encodeSegment(segment));
+        }
+        TreeParameters parameters = new TreeParameters(1, 20);
+        NodeSpec spec = UpperTree.createRoot(parameters, 8, rowCount, 0, rowCount - 1, rowCount)
+                .getSpec(UpperTree.ROOT_NODE_ID);
+
+        Subtree tree = SubtreeBuilder.build(parameters, spec, collected);
+
+        assertThat(tree.root().hash())
+                .isEqualTo(
+                        SubtreeBuilder.build(parameters, spec, plainRows).root().hash());
+        RowBlock leafRows = new RowBlock(8, 0);
+        for (TreeNode leaf : tree.root().getLeaves()) {
+            RowPayloads payloads = tree.copyRows(leaf, leafRows).requirePayloads();
+            for (int row = 0; row < leaf.rowCount(); row++) {
+                ByteBuffer payload = ByteBuffer.allocate(payloads.getSize(row));
+                payloads.writePayload(row, payload);
+                assertThat(payload.flip()).isEqualTo(createPayload(leafRows.getId(row)));
+            }
+        }
+    }
+
+    private static ByteBuffer createPayload(long id) {
+        return StandardCharsets.UTF_8.encode(
+                id / 1000 % 2 == 0 ? "" : Long.toString(id).repeat((int) id % 50));
     }
 
     private static List<ByteBuffer> serializeBlocks(List<RowBlock> blocks) {

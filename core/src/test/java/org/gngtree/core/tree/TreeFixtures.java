@@ -67,8 +67,8 @@ public final class TreeFixtures {
             ChildStatistics statistics = ChildStatistics.createEmpty(level);
             for (Partition partition : partitions) {
                 level.assignRows(partition.rows(), partition.treeNodeIds());
-                statistics = statistics.merge(
-                        ChildStatistics.fromBytes(level.countChildren(partition.firstId(), partition.treeNodeIds())
+                statistics = statistics.merge(ChildStatistics.fromBytes(
+                        level.countChildren(row -> partition.firstId() + row, partition.treeNodeIds())
                                 .toBytes()));
             }
             tree = UpperTree.fromBytes(tree.grow(level, statistics).toBytes());

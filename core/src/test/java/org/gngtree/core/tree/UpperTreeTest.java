@@ -22,7 +22,7 @@ class UpperTreeTest {
         int[] treeNodeIds = new int[5];
         level.assignRows(rows, treeNodeIds);
         assertThat(treeNodeIds).containsExactly(1, 3, 1, 1, 3);
-        UpperTree tree = root.grow(level, level.countChildren(10, treeNodeIds));
+        UpperTree tree = root.grow(level, level.countChildren(row -> 10L + row, treeNodeIds));
         assertThat(tree.getOpenNodeIds()).containsExactly(1);
         assertThat(tree.getSpec(3)).isEqualTo(root.getSpec(0).createChild(2, 2, 11, 14));
 
@@ -31,7 +31,7 @@ class UpperTreeTest {
                 .containsExactly(1);
         second.assignRows(rows, treeNodeIds);
         assertThat(treeNodeIds).containsExactly(4, 3, 5, 5, 3);
-        tree = tree.grow(second, second.countChildren(10, treeNodeIds));
+        tree = tree.grow(second, second.countChildren(row -> 10L + row, treeNodeIds));
         assertThat(tree.getOpenNodeIds()).isEmpty();
         assertThat(tree.getSubtreeNodeIds()).containsExactly(4, 5, 3);
         assertThat(tree.getParentNodeId(5)).isEqualTo(1);
@@ -39,7 +39,7 @@ class UpperTreeTest {
 
     @Test
     void statisticsThatMissOrRepeatAPartitionAreRefused() {
-        ChildStatistics partial = level.countChildren(10, new int[] {1, 3, 1});
+        ChildStatistics partial = level.countChildren(row -> 10L + row, new int[] {1, 3, 1});
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> root.grow(level, partial))
                 .withMessageContaining("3 rows");

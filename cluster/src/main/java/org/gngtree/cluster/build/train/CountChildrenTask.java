@@ -5,6 +5,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.PartitionCache;
+import org.gngtree.cluster.build.workspace.PartitionIds;
 import org.gngtree.cluster.build.workspace.PartitionState;
 import org.gngtree.cluster.build.workspace.PartitionTask;
 import org.gngtree.cluster.build.workspace.SharedValues;
@@ -67,11 +68,12 @@ final class CountChildrenTask implements PartitionTask<CountChildrenTask.Argumen
             List<int[]> treeNodeIds = states.stream()
                     .map(state -> state.getTreeNodeIds(job, arguments.levelCount, retention))
                     .toList();
+            List<PartitionIds> ids =
+                    states.stream().map(state -> state.getRows().loadIds()).toList();
             return scheduler.runWork(
                     Scheduler.WorkClass.BACKGROUND,
                     () -> IntStream.range(0, states.size())
-                            .mapToObj(index -> level.countChildren(
-                                    states.get(index).getPartition().getFirstId(), treeNodeIds.get(index)))
+                            .mapToObj(index -> level.countChildren(ids.get(index)::getId, treeNodeIds.get(index)))
                             .reduce(this::mergeResults)
                             .orElseThrow());
         };

@@ -58,16 +58,14 @@ public final class UpperTreeGrower {
     private UpperTree createRoot(Build build) {
         long rowCount = build.specification().rowCount();
 
-        // Removed files leave gaps, so the ids of the input are not the range from 0 to its row count.
+        // The range is that of the rows that exist, as in a local build, so the digest does not depend on removed rows.
         List<Chunk> input = leadership.getCatalog().getInput(job.key().id());
         return UpperTree.createRoot(
                 workspace.getInput().parameters(),
                 workspace.getInput().dimension(),
                 rowCount,
                 input.isEmpty() ? 0 : input.getFirst().firstId(),
-                input.isEmpty()
-                        ? -1
-                        : input.getLast().firstId() + input.getLast().rowCount() - 1,
+                input.isEmpty() ? -1 : input.getLast().getLastId(),
                 build.subtreeRowLimit());
     }
 }

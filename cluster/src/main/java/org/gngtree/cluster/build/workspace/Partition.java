@@ -35,8 +35,4 @@ public record Partition(Chunk chunk, int firstRow, int rowCount, int replicaOffs
     List<String> getReplicas(Catalog catalog) {
         return catalog.requireBlob(chunk.blobName()).replicas();
     }
-
-    public long getFirstId() {
-        return chunk.firstId() + firstRow;
-    }
 }

@@ -6,9 +6,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +32,25 @@ public final class PartitionRows {
     private @Nullable Boolean isResident;
 
     private @Nullable LoadedRows residentRows;
+    private volatile @Nullable PartitionIds ids;
 
     PartitionRows(PartitionCache cache, Partition partition) {
         this.cache = cache;
         this.partition = partition;
         retainedSlot = new CacheSlot<>(cache.budget);
+    }
+
+    /** Returns the ids. The first call reads them from the chunk if they have gaps, so it must not run in a unit of work. */
+    public PartitionIds loadIds() {
+        PartitionIds loaded = ids;
+        if (loaded == null) {
+            Chunk chunk = partition.chunk();
+            loaded = new PartitionIds(
+                    partition,
+                    chunk.hasGaps() ? readChunk(ChunkReader::getIds) : ChunkIds.createConsecutive(chunk.rowCount()));
+            ids = loaded;
+        }
+        return loaded;
     }
 
     /** Returns whether memory is reserved for all rows. */
@@ -128,10 +144,10 @@ public final class PartitionRows {
         }
         BitSet selected = new BitSet();
         Arrays.stream(rowIndexes).forEach(selected::set);
-        long firstId = partition.getFirstId();
+        PartitionIds partitionIds = loadIds();
         Consumer<RowBlock> copier = block -> {
             for (int row = 0; row < block.getRowCount(); row++) {
-                if (selected.get((int) (block.getIds()[row] - firstId))) {
+                if (selected.get(partitionIds.findRow(block.getId(row)))) {
                     copy.addRow(block, row);
                 }
             }

@@ -42,7 +42,7 @@ public final class PartitionSamples {
     private LevelSample loadSample(BuildJob job, int levelCount) {
         SampleSelectors selectors = cache.getSelectors(job, levelCount);
         int[] treeNodeIds = state.getTreeNodeIds(job, levelCount);
-        int[] rows = selectors.selectRows(state.getPartition().getFirstId(), treeNodeIds);
+        int[] rows = selectors.selectRows(state.getRows().loadIds()::getId, treeNodeIds);
         long byteCount = BuildSizing.estimateRowBytes(rows.length, cache.input.dimension());
         if (!cache.budget.tryReserveBytes(byteCount)) {
             return openNodeIds -> selectUncachedRows(rows, treeNodeIds, openNodeIds);
@@ -78,11 +78,11 @@ public final class PartitionSamples {
     }
 
     private Map<Integer, RowBlock> groupByNode(RowBlock block, int[] treeNodeIds) {
-        long firstId = state.getPartition().getFirstId();
+        PartitionIds ids = state.getRows().loadIds();
         int[] blockNodeIds = new int[block.getRowCount()];
         int maxNodeId = 0;
         for (int row = 0; row < blockNodeIds.length; row++) {
-            blockNodeIds[row] = treeNodeIds[(int) (block.getIds()[row] - firstId)];
+            blockNodeIds[row] = treeNodeIds[ids.findRow(block.getId(row))];
             maxNodeId = Math.max(maxNodeId, blockNodeIds[row]);
         }
         return new AssignedRows(block, blockNodeIds).groupByNode(maxNodeId + 1).copyGroups();

@@ -115,14 +115,15 @@ public final class PartitionState {
         BitSet splitRows = newLevels.getFirst().findSplitRows(treeNodeIds);
         // Later levels need only rows that this one splits, so copies that hold them all stay.
         boolean readsChunk = !rows.hasRowsInMemory(splitRows);
-        try (RetainedRows.Collector collector = new RetainedRows.Collector(cache.budget, partition)) {
+        PartitionIds ids = rows.loadIds();
+        try (RetainedRows.Collector collector = new RetainedRows.Collector(cache.budget, ids)) {
             if (readsChunk) {
                 rows.retainedSlot.clearBelow(levels.size());
             }
             rows.visitRows(splitRows, levels.getLast().getPreferredRowCount(), block -> {
-                int[] blockNodeIds = assignBlock(block, newLevels, treeNodeIds);
+                int[] blockNodeIds = assignBlock(block, ids, newLevels, treeNodeIds);
                 if (readsChunk && retention != null) {
-                    collector.addRows(block, retention.selectRows(block.getIds(), blockNodeIds));
+                    collector.addRows(block, retention.selectRows(block::getId, blockNodeIds));
                 }
             });
             collector.moveTo(rows.retainedSlot, levels.size());
@@ -131,16 +132,15 @@ public final class PartitionState {
     }
 
     /** Updates the partition's {@code treeNodeIds} for the rows of {@code block}, and returns those of the block. */
-    private int[] assignBlock(RowBlock block, List<Level> levels, int[] treeNodeIds) {
-        long firstId = partition.getFirstId();
-        long[] ids = block.getIds();
+    private static int[] assignBlock(RowBlock block, PartitionIds ids, List<Level> levels, int[] treeNodeIds) {
+
         int[] blockNodeIds = new int[block.getRowCount()];
         for (int row = 0; row < blockNodeIds.length; row++) {
-            blockNodeIds[row] = treeNodeIds[(int) (ids[row] - firstId)];
+            blockNodeIds[row] = treeNodeIds[ids.findRow(block.getId(row))];
         }
         new AssignedRows(block, blockNodeIds).applyLevels(levels);
         for (int row = 0; row < blockNodeIds.length; row++) {
-            treeNodeIds[(int) (ids[row] - firstId)] = blockNodeIds[row];
+            treeNodeIds[ids.findRow(block.getId(row))] = blockNodeIds[row];
         }
         return blockNodeIds;
     }

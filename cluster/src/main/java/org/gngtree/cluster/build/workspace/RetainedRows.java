@@ -17,15 +17,15 @@ record RetainedRows(List<RowBlock> blocks, BitSet rowIndexes) {
     /** Copies rows for as long as they fit the {@link CacheBudget}. Not thread-safe. */
     static final class Collector implements AutoCloseable {
         private final CacheBudget budget;
-        private final long firstId;
+        private final PartitionIds ids;
         private final List<RowBlock> blocks = new ArrayList<>();
         private final BitSet rowIndexes = new BitSet();
         private long reservedBytes;
         private boolean isClosed;
 
-        Collector(CacheBudget budget, Partition partition) {
+        Collector(CacheBudget budget, PartitionIds ids) {
             this.budget = budget;
-            this.firstId = partition.getFirstId();
+            this.ids = ids;
         }
 
         /** Copies the rows of {@code block} with the indexes {@code selected}. */
@@ -43,7 +43,7 @@ record RetainedRows(List<RowBlock> blocks, BitSet rowIndexes) {
             copy.addRows(block, selected, 0, selected.length);
             blocks.add(copy);
             for (long id : copy.getIds()) {
-                rowIndexes.set((int) (id - firstId));
+                rowIndexes.set(ids.findRow(id));
             }
         }
 

@@ -44,15 +44,23 @@ public final class RowFetcher {
                 WorkerLatencies.BASE_HEDGE,
                 _ -> node.peers().orderByHealth(location.replicas()),
                 (worker, requests) -> node.peers().callNode(worker, READ_ROW, requests.getFirst()));
-        return scatter.collectReplies(List.of(location.request())).getFirst();
+        StoredRow row = scatter.collectReplies(List.of(location.request())).getFirst();
+        if (row.vector().length == 0) {
+            throw createNotFound(dataset, id);
+        }
+        return row;
+    }
+
+    private static ApiException createNotFound(String dataset, long id) {
+        return new ApiException(ErrorCode.NOT_FOUND, "dataset '" + dataset + "' has no row " + id);
     }
 
     private static RowLocation locateRow(Catalog catalog, String name, long id) {
         Chunk chunk = catalog.requireDataset(name).input().files().stream()
                 .flatMap(file -> file.chunks().stream())
-                .filter(candidate -> id >= candidate.firstId() && id - candidate.firstId() < candidate.rowCount())
+                .filter(candidate -> candidate.spansId(id))
                 .findFirst()
-                .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "dataset '" + name + "' has no row " + id));
+                .orElseThrow(() -> createNotFound(name, id));
         return new RowLocation(
                 new RowRequest(chunk, id, catalog.getGeneration(name)),
                 PartialChunks.findBlob(catalog, chunk.blobName())
@@ -60,17 +68,21 @@ public final class RowFetcher {
                         .replicas());
     }
 
+    /** Returns a row without values if the id lies in a gap of the chunk. */
     private static StoredRow readRow(NodeContext node, BlobStore store, RowRequest request) {
         Chunk chunk = request.chunk();
         String name = ChunkCopies.selectFileName(node.getCatalog(), store, chunk.blobName());
-        int row = Math.toIntExact(request.id() - chunk.firstId());
-        float[] values = store.readBlob(
-                name,
-                Scheduler.WorkClass.DISK,
-                source -> ChunkFile.open(source, name)
-                        .readRows(row, 1, request.id())
-                        .getValues());
-        ChunkCopies.checkRowPresent(values, chunk.blobName(), row);
+        int offset = Math.toIntExact(request.id() - chunk.firstId());
+        float[] values = store.readBlob(name, Scheduler.WorkClass.DISK, source -> {
+            ChunkFile file = ChunkFile.open(source, name);
+            if (name.equals(chunk.blobName()) && file.getIds().findRow(offset) < 0) {
+                return new float[0];
+            }
+            float[] row = file.readRows(ChunkCopies.requireRow(file, chunk.blobName(), offset), 1, chunk.firstId())
+                    .getValues();
+            ChunkCopies.checkRowPresent(row, chunk.blobName(), offset);
+            return row;
+        });
         return new StoredRow(request.id(), values, request.generation());
     }
 

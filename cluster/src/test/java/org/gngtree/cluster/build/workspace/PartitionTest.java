@@ -24,7 +24,7 @@ class PartitionTest {
         assertThat(partitions.size()).isEqualTo(expectedCount);
         long nextId = 0;
         for (Partition partition : partitions) {
-            assertThat(partition.getFirstId()).isEqualTo(nextId);
+            assertThat(partition.chunk().firstId() + partition.firstRow()).isEqualTo(nextId);
             nextId += partition.rowCount();
         }
         assertThat(nextId).isEqualTo(CHUNK_COUNT * CHUNK_ROW_COUNT);

@@ -1,0 +1,72 @@
+package org.gngtree.core.data;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One opaque byte string per row of a {@link RowBlock}, empty by default. The bytes are appended to one array and never
+ * move, so reordering a block's rows reorders only their handles. Not thread-safe.
+ */
+public final class RowPayloads {
+    private long[] handles;
+    private byte[] bytes = {};
+    private int size;
+
+    RowPayloads(int rowCapacity) {
+        handles = new long[rowCapacity];
+    }
+
+    /** Returns the backing array with the offset of each row's payload in the high half, and its size in the low half. */
+    public long[] getHandles() {
+        return handles;
+    }
+
+    public int getSize(int row) {
+        return (int) handles[row];
+    }
+
+    /** Writes the payload of {@code row} to {@code destination}, without its size. */
+    public void writePayload(int row, ByteBuffer destination) {
+        destination.put(bytes, getOffset(row), getSize(row));
+    }
+
+    /** Sets the payload of {@code row} to the next {@code payloadSize} bytes of {@code source}. */
+    public void readPayload(int row, ByteBuffer source, int payloadSize) {
+        int offset = allocatePayload(row, payloadSize);
+        source.get(bytes, offset, payloadSize);
+    }
+
+    void copyPayload(@Nullable RowPayloads source, int sourceRow, int row) {
+        if (source == null) {
+            handles[row] = 0;
+            return;
+        }
+        int sourceOffset = source.getOffset(sourceRow);
+        int offset = allocatePayload(row, source.getSize(sourceRow));
+        System.arraycopy(source.bytes, sourceOffset, bytes, offset, getSize(row));
+    }
+
+    void setRowCapacity(int rowCapacity) {
+        handles = Arrays.copyOf(handles, rowCapacity);
+    }
+
+    void clearRows(int rowCount) {
+        Arrays.fill(handles, 0, rowCount, 0);
+        size = 0;
+    }
+
+    private int getOffset(int row) {
+        return (int) (handles[row] >>> Integer.SIZE);
+    }
+
+    private int allocatePayload(int row, int payloadSize) {
+        int offset = size;
+        size = Math.addExact(size, payloadSize);
+        if (size > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length + bytes.length / 2));
+        }
+        handles[row] = ((long) offset << Integer.SIZE) | payloadSize;
+        return offset;
+    }
+}
