@@ -73,7 +73,7 @@ class MemoryOverloadIT {
         launcher = Launcher.create(directory)
                 .withVariable(
                         "GNGTREE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=2 " + (IS_FULL_SIZE ? "-Xmx1g" : "-Xmx512m"));
-        clusterStatus = launcher.runCommand("cluster", "start", "--directory", "cluster", "--json")
+        clusterStatus = launcher.runCommand("cluster", "start", "--directory", "cluster", "--workers", 3, "--json")
                 .parseJson();
         endpoints = clusterStatus
                 .get("endpoints")

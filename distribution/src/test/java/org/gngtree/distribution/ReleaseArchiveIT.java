@@ -7,8 +7,12 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.gngtree.cli.CommandResult;
 import org.gngtree.cli.Launcher;
@@ -97,10 +101,7 @@ class ReleaseArchiveIT {
     @ParameterizedTest
     @ValueSource(strings = {"coordinator", "worker"})
     void systemdAcceptsTheUnit(String role) throws Exception {
-        assumeTrue(
-                Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "systemd-analyze"))),
-                "systemd-analyze is not on PATH");
+        assumeInstalled("systemd-analyze");
         String template = Files.readString(homeDirectory.resolve("systemd/gngtree-" + role + "@.service"));
         Path unit = directory.resolve("gngtree-" + role + "@17.service");
         Files.writeString(unit, template.replace("/opt/gngtree", homeDirectory.toString()));
@@ -117,6 +118,66 @@ class ReleaseArchiveIT {
         assertThat(homeDirectory.resolve("systemd/gngtree-" + role + "@.service"))
                 .content()
                 .contains("\nCPUWeight=");
+    }
+
+    /** The demo imports, builds, verifies and runs each type of query. Only the calls outside the filter are traced. */
+    @Test
+    void unitAllowsEverySystemCallOfTheDemo() throws Exception {
+        assumeInstalled("systemd-analyze");
+        assumeInstalled("strace");
+        Set<String> allowedCalls = new TreeSet<>();
+        for (String line : Files.readAllLines(homeDirectory.resolve("systemd/gngtree-worker@.service"))) {
+            if (line.startsWith("SystemCallFilter=")) {
+                for (String entry : line.substring(line.indexOf('=') + 1).split(" ", -1)) {
+                    allowedCalls.addAll(expandSystemCalls(entry));
+                }
+            }
+        }
+        Path traceFile = directory.resolve("refused-calls.txt");
+
+        // A question mark makes strace ignore a name that this architecture lacks.
+        runCommand(
+                Map.of(),
+                "strace",
+                "--follow-forks",
+                "--seccomp-bpf",
+                "--quiet=all",
+                "--signal=none",
+                "--trace=!?" + String.join(",?", allowedCalls),
+                "--output=" + traceFile,
+                launcher,
+                "demo");
+
+        assertThat(Pattern.compile("(?m)^\\d+ +(\\w+)\\(")
+                        .matcher(Files.readString(traceFile))
+                        .results()
+                        .map(call -> call.group(1))
+                        .distinct())
+                .isEmpty();
+    }
+
+    /** Returns the system calls of {@code entry}, which names one of them or a set of systemd. */
+    private static List<String> expandSystemCalls(String entry) throws Exception {
+        if (!entry.startsWith("@")) {
+            return List.of(entry);
+        }
+        List<String> calls = new ArrayList<>();
+        for (String line : runCommand(Map.of(), "systemd-analyze", "syscall-filter", entry)
+                .out()
+                .lines()
+                .toList()) {
+            if (line.matches(" +[@\\w-]+")) {
+                calls.addAll(expandSystemCalls(line.strip()));
+            }
+        }
+        return calls;
+    }
+
+    private static void assumeInstalled(String program) {
+        assumeTrue(
+                Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, program))),
+                program + " is not on PATH");
     }
 
     /** Runs a command in the temporary directory and asserts that it succeeds. */

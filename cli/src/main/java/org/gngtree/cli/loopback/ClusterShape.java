@@ -26,7 +26,10 @@ public record ClusterShape(
         @Nullable Integer zoneCount,
         @Nullable Integer firstPort) {
     public static final int DEFAULT_COORDINATOR_COUNT = 3;
-    public static final int DEFAULT_WORKER_COUNT = 3;
+
+    /** One more than the replica count, so that imports and builds continue while a worker is down. */
+    public static final int DEFAULT_WORKER_COUNT = 4;
+
     private static final int MAX_COORDINATOR_COUNT = 9;
     private static final int MAX_WORKER_COUNT = 1000;
 

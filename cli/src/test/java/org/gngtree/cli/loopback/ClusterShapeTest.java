@@ -7,12 +7,22 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.NodeConfiguration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterShapeTest {
+    @Test
+    void defaultClusterCanStoreAllReplicasWithoutOneWorker(@TempDir Path directory) throws IOException {
+        new ClusterShape(null, null, null, null).writeConfiguration(directory);
+
+        assertThat(ClusterConfiguration.read(directory).getNodes(NodeRole.WORKER))
+                .hasSize(Catalog.MAX_REPLICA_COUNT + 1);
+    }
+
     @Test
     void addedWorkersContinueTheRequestedPortRange(@TempDir Path directory) throws IOException {
         int port = FreePorts.findFreeRange(12);

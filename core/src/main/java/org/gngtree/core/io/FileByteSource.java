@@ -64,7 +64,9 @@ public final class FileByteSource implements ByteSource {
     @Override
     public ByteSource mapContents(ByteSource fallback) {
         MemorySegment contents = tryMapFile();
-        return contents == null ? fallback : new MappedByteSource(fallback, contents, Objects.requireNonNull(clock));
+        return contents == null
+                ? fallback
+                : new MappedByteSource(fallback, contents, Objects.requireNonNull(clock), MemorySegment::isLoaded);
     }
 
     @Override

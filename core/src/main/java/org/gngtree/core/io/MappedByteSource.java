@@ -20,13 +20,15 @@ final class MappedByteSource implements ByteSource {
     private final ByteSource file;
     private final MemorySegment mapping;
     private final LongSupplier clock;
+    private final ResidencyCheck residencyCheck;
 
     /** Races on these two arrays are harmless: either way of reading returns the same bytes. */
     private final long[] nextCheckNanoTimes;
 
     private final boolean[] isRegionCached;
 
-    MappedByteSource(ByteSource file, MemorySegment mapping, LongSupplier clock) {
+    MappedByteSource(ByteSource file, MemorySegment mapping, LongSupplier clock, ResidencyCheck residencyCheck) {
+        this.residencyCheck = residencyCheck;
         this.clock = clock;
         this.file = file;
         this.mapping = mapping;
@@ -71,8 +73,7 @@ final class MappedByteSource implements ByteSource {
         for (int region = (int) (position / REGION_SIZE); region * REGION_SIZE < endPosition; region++) {
             if (nanoTime - nextCheckNanoTimes[region] >= 0) {
                 long start = region * REGION_SIZE;
-                isRegionCached[region] = mapping.asSlice(start, Math.min(REGION_SIZE, getSize() - start))
-                        .isLoaded();
+                isRegionCached[region] = isResident(mapping.asSlice(start, Math.min(REGION_SIZE, getSize() - start)));
                 nextCheckNanoTimes[region] = nanoTime + CHECK_INTERVAL_NANOS;
             }
             if (!isRegionCached[region]) {
@@ -80,5 +81,21 @@ final class MappedByteSource implements ByteSource {
             }
         }
         return true;
+    }
+
+    private boolean isResident(MemorySegment region) {
+        try {
+            return residencyCheck.isResident(region);
+        } catch (IOException exception) {
+            // A system call filter may refuse mincore. That is no read error, for which a caller would discard the
+            // file.
+            return false;
+        }
+    }
+
+    /** Tells whether a region is in the page cache. {@link MemorySegment#isLoaded} throws the exception without declaring it. */
+    @FunctionalInterface
+    interface ResidencyCheck {
+        boolean isResident(MemorySegment region) throws IOException;
     }
 }
