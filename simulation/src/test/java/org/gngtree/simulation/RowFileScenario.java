@@ -183,9 +183,13 @@ final class RowFileScenario {
 
     /** Returns the memory of the resident index files of all nodes. */
     long sumResidentBytes() {
+        return sumReservedBytes("shard_cache");
+    }
+
+    long sumReservedBytes(String poolName) {
         return startedNodes.stream()
                 .flatMap(node -> node.getMemoryBudget().listUsage().stream())
-                .filter(usage -> usage.poolName().equals("shard_cache"))
+                .filter(usage -> usage.poolName().equals(poolName))
                 .mapToLong(MemoryBudget.Usage::reservedBytes)
                 .sum();
     }

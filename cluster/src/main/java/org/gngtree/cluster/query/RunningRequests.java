@@ -7,27 +7,41 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** The calls that a worker or a relay is serving, for the progress checks of their senders. Thread-safe. */
+/** The calls that a worker or a relay is serving, for the progress checks and cancellations of their senders. Thread-safe. */
 public final class RunningRequests {
-    private final Map<Long, List<BooleanSupplier>> checksByRequestId = new HashMap<>();
+    private final Map<Long, List<Call>> callsByRequestId = new HashMap<>();
 
-    /** Records a call of request {@code requestId}, and returns the action that removes it. */
-    public synchronized Runnable addCall(long requestId, BooleanSupplier isProgressing) {
-        checksByRequestId.computeIfAbsent(requestId, _ -> new ArrayList<>()).add(isProgressing);
-        return () -> removeCall(requestId, isProgressing);
+    /** Records a call of request {@code requestId}, and returns the action that removes it. {@code canceller} must not block. */
+    public synchronized Runnable addCall(long requestId, BooleanSupplier isProgressing, Runnable canceller) {
+        Call call = new Call(isProgressing, canceller);
+        callsByRequestId.computeIfAbsent(requestId, _ -> new ArrayList<>()).add(call);
+        return () -> removeCall(requestId, call);
     }
 
     /** Replies whether request {@code requestId} has calls here, and all of them are progressing. */
-    public synchronized CompletableFuture<Boolean> checkProgress(long requestId) {
-        List<BooleanSupplier> checks = checksByRequestId.get(requestId);
+    public CompletableFuture<Boolean> checkProgress(long requestId) {
+        List<Call> calls = listCalls(requestId);
         return CompletableFuture.completedFuture(
-                checks != null && checks.stream().allMatch(BooleanSupplier::getAsBoolean));
+                !calls.isEmpty() && calls.stream().allMatch(call -> call.isProgressing.getAsBoolean()));
     }
 
-    private synchronized void removeCall(long requestId, BooleanSupplier isProgressing) {
-        checksByRequestId.computeIfPresent(requestId, (_, checks) -> {
-            checks.remove(isProgressing);
-            return checks.isEmpty() ? null : checks;
+    /** Cancels the calls of request {@code requestId}, and replies whether it had any. */
+    public CompletableFuture<Boolean> cancelRequest(long requestId) {
+        List<Call> calls = listCalls(requestId);
+        calls.forEach(call -> call.canceller.run());
+        return CompletableFuture.completedFuture(!calls.isEmpty());
+    }
+
+    private synchronized List<Call> listCalls(long requestId) {
+        return List.copyOf(callsByRequestId.getOrDefault(requestId, List.of()));
+    }
+
+    private synchronized void removeCall(long requestId, Call call) {
+        callsByRequestId.computeIfPresent(requestId, (_, calls) -> {
+            calls.remove(call);
+            return calls.isEmpty() ? null : calls;
         });
     }
+
+    private record Call(BooleanSupplier isProgressing, Runnable canceller) {}
 }

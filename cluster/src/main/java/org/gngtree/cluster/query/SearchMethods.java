@@ -24,10 +24,16 @@ public final class SearchMethods {
             defineSearch("query.search-to-limit", RpcMethod.Purpose.LARGE_QUERY);
 
     /** Asks whether the searches of the request with the given id are progressing on a worker. */
-    public static final RpcMethod<Long, Boolean> CHECK_PROGRESS = defineCheck("query.check-progress");
+    public static final RpcMethod<Long, Boolean> CHECK_PROGRESS = defineControl("query.check-progress");
 
     /** Asks whether a relay is making progress on the request with the given id. */
-    public static final RpcMethod<Long, Boolean> CHECK_RELAY = defineCheck("query.check-relay");
+    public static final RpcMethod<Long, Boolean> CHECK_RELAY = defineControl("query.check-relay");
+
+    /** Ends the searches of the request with the given id on a worker. They fail, and return no partial result. */
+    public static final RpcMethod<Long, Boolean> CANCEL_SEARCH = defineControl("query.cancel-search");
+
+    /** Like {@link #CANCEL_SEARCH}, for a relay, which forwards it to its workers. */
+    public static final RpcMethod<Long, Boolean> CANCEL_RELAY = defineControl("query.cancel-relay");
 
     /** A range query with more hits on one worker is large: its answer needs reserved memory and the bulk connection. */
     private static final int MAX_HIT_LIMIT = 16_384;
@@ -58,7 +64,7 @@ public final class SearchMethods {
         return Math.clamp(4L * MAX_HIT_LIMIT / queryCount, MIN_HIT_LIMIT, MAX_HIT_LIMIT);
     }
 
-    private static RpcMethod<Long, Boolean> defineCheck(String name) {
+    private static RpcMethod<Long, Boolean> defineControl(String name) {
         return RpcMethod.define(name, RpcMethod.Purpose.QUERY, Deadline.MAX_TIMEOUT, Long.class, Boolean.class);
     }
 

@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 public final class Deadline implements AutoCloseable {
     public static final Duration MAX_TIMEOUT = Duration.ofSeconds(30);
 
+    /** A request that ends sooner makes no system call to check its connection. */
+    private static final Duration CONNECTION_CHECK_INTERVAL = Duration.ofMillis(100);
+
     private final Scheduler scheduler;
     private final long startNanoTime;
     private final Duration timeout;
     private final ErrorCode errorCode;
     private final CompletableFuture<Void> timer;
     private final CompletableFuture<Void> expiry = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+    private volatile CompletableFuture<Void> connectionTimer = CompletableFuture.completedFuture(null);
 
     public Deadline(Scheduler scheduler, Duration timeout, ErrorCode errorCode) {
         this.scheduler = scheduler;
@@ -25,7 +30,7 @@ public final class Deadline implements AutoCloseable {
         this.errorCode = errorCode;
         timer = scheduler.startTimer(timeout);
         // A handler, unlike thenRun, creates no exception when the timer is cancelled.
-        timer.handle((_, cancellation) -> cancellation == null && expiry.completeExceptionally(createError()));
+        timer.handle((_, error) -> error == null && expiry.completeExceptionally(createError()));
     }
 
     /**
@@ -69,12 +74,47 @@ public final class Deadline implements AutoCloseable {
         }
     }
 
-    /** Returns a future that fails when the deadline passes or the request is aborted. */
+    /** Cancels the request once the client of {@code context} has closed its connection. Returns this deadline. */
+    public Deadline cancelOnDisconnect(RequestContext context) {
+        CompletableFuture<Void> nextTimer = scheduler.startTimer(CONNECTION_CHECK_INTERVAL);
+        connectionTimer = nextTimer;
+        nextTimer.handle((_, _) -> {
+            if (!timer.isDone()) {
+                checkConnection(context);
+            }
+            return true;
+        });
+        return this;
+    }
+
+    private void checkConnection(RequestContext context) {
+        if (context.isClientConnected().getAsBoolean()) {
+            cancelOnDisconnect(context);
+        } else {
+            cancelRequest();
+        }
+    }
+
+    /** Fails {@link #getExpiry} because nobody waits for the answer. */
+    public void cancelRequest() {
+        cancellation.complete(true);
+        expiry.completeExceptionally(RequestContext.createDisconnectError());
+    }
+
+    /** Returns a future that {@link #cancelRequest} completes. Dependent actions must not block. */
+    public CompletableFuture<Boolean> getCancellation() {
+        return cancellation;
+    }
+
+    /** Returns a future that fails when the deadline passes, or the request is aborted or cancelled. */
     public CompletableFuture<Void> getExpiry() {
         return expiry;
     }
 
     public void checkNotExpired() {
+        if (cancellation.isDone()) {
+            throw RequestContext.createDisconnectError();
+        }
         if (getRemainingNanos() <= 0) {
             throw createError();
         }
@@ -90,6 +130,7 @@ public final class Deadline implements AutoCloseable {
     @Override
     public void close() {
         timer.cancel(false);
+        connectionTimer.cancel(false);
     }
 
     private ApiException createError() {

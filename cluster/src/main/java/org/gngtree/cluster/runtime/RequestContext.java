@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The headers and the connection of the API request that the calling thread serves.
  *
  * @param requestId shared by all attempts of one call, and by no other call
- * @param isClientConnected for the thread that serves the request, once it has read the body
+ * @param isClientConnected once the body has been read, it does not block and any thread may call it
  */
 public record RequestContext(
         @Nullable String requestId, @Nullable String idempotencyKey, BooleanSupplier isClientConnected) {
@@ -28,7 +28,11 @@ public record RequestContext(
     /** Throws if the client has closed its connection. */
     public void checkClientConnected() {
         if (!isClientConnected.getAsBoolean()) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "the client has closed the connection");
+            throw createDisconnectError();
         }
+    }
+
+    static ApiException createDisconnectError() {
+        return new ApiException(ErrorCode.UNAVAILABLE, "the client has closed the connection");
     }
 }

@@ -2,6 +2,7 @@ package org.gngtree.cluster.runtime;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -64,6 +65,7 @@ public final class SearchScheduler {
         private final AtomicInteger waitingRunCount = new AtomicInteger();
         private volatile boolean isAdmittedAsExpensive;
         private volatile long progressEndNanoTime;
+        private volatile boolean isCancelled;
 
         private Job(Duration maxBacklog, boolean isAdmittedAsExpensive) {
             this.maxBacklog = maxBacklog;
@@ -90,6 +92,15 @@ public final class SearchScheduler {
             long nanoTime = scheduler.getNanoTime();
             return nanoTime - progressEndNanoTime < 0
                     || (waitingRunCount.get() > 0 && nanoTime - selectQueue().stepNanoTime < STEP_TIMEOUT.toNanos());
+        }
+
+        /** Makes each future of {@link #startSteps} fail instead of running another step. */
+        public void cancelSteps() {
+            isCancelled = true;
+            for (RunQueue queue : List.of(cheapQueue, expensiveQueue)) {
+                queue.removeRuns(this)
+                        .forEach(run -> run.completion.completeExceptionally(RequestContext.createDisconnectError()));
+            }
         }
 
         private RunQueue selectQueue() {
@@ -127,6 +138,9 @@ public final class SearchScheduler {
             long elapsedNanos;
             long minSliceNanos = SLICE.toNanos();
             do {
+                if (job.isCancelled) {
+                    throw RequestContext.createDisconnectError();
+                }
                 hasMoreSteps = step.getAsBoolean();
                 job.expectProgressWithin(STEP_TIMEOUT);
                 elapsedNanos = scheduler.getNanoTime() - startNanoTime;
@@ -183,6 +197,16 @@ public final class SearchScheduler {
                 run.job.waitingRunCount.incrementAndGet();
             }
             startNextSlice();
+        }
+
+        /** Removes and returns the waiting runs of {@code job}, which would otherwise count as backlog. */
+        synchronized List<Run> removeRuns(Job job) {
+            List<Run> runs =
+                    waitingRuns.stream().filter(run -> run.job.equals(job)).toList();
+            waitingRuns.removeAll(runs);
+            runs.forEach(run -> waitingThreadNanos -= run.threadNanos);
+            job.waitingRunCount.addAndGet(-runs.size());
+            return runs;
         }
 
         private void startNextSlice() {

@@ -8,15 +8,34 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
 
-/** Detects that a client has closed its connection, which Jetty does not read between a request's body and its response. */
-record ClientConnection(HttpExchange exchange, Request request, Response response) {
+/** Detects that a client has closed its connection, which Jetty does not read between a request's body and its response. Thread-safe. */
+final class ClientConnection {
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** More than the socket buffers hold, so a client that sends more is still connected. */
     private static final int MAX_DISCARDED_BYTES = 64 << 20;
 
-    /** Blocks only for a body that the route ignores. For the thread that serves the request. */
-    boolean isOpen() {
+    private final HttpExchange exchange;
+    private final Request request;
+    private final Response response;
+    private boolean isDetached;
+
+    ClientConnection(HttpExchange exchange, Request request, Response response) {
+        this.exchange = exchange;
+        this.request = request;
+        this.response = response;
+    }
+
+    /** Ends the checks before the response is sent. A later one would consume the connection's next request. */
+    synchronized void stopChecks() {
+        isDetached = true;
+    }
+
+    /** Blocks only for a body that the route ignores. */
+    synchronized boolean isOpen() {
+        if (isDetached) {
+            return true;
+        }
         exchange.skipIgnoredBody();
         EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
         try {

@@ -97,11 +97,17 @@ final class RequestHandler extends Handler.Abstract {
             admission.runAdmitted(route.loadClass(), request, (memory, pace) -> {
                 monitor.recordAttempt(call);
                 exchange.admitBody(memory, pace);
+                ClientConnection connection = new ClientConnection(exchange, request, response);
                 RequestContext context = new RequestContext(
                         request.getHeaders().get(ApiHeaders.REQUEST_ID),
                         exchange.getIdempotencyKey(),
-                        new ClientConnection(exchange, request, response)::isOpen);
-                Object result = context.<@Nullable Object>callAsCurrent(() -> runOperation(route, exchange));
+                        connection::isOpen);
+                Object result;
+                try {
+                    result = context.<@Nullable Object>callAsCurrent(() -> runOperation(route, exchange));
+                } finally {
+                    connection.stopChecks();
+                }
                 Runnable sender = () -> {
                     monitor.recordSuccess(call, result);
                     sendResult(route, result, response, pace);

@@ -100,6 +100,20 @@ class RequestContextTest {
     }
 
     @Test
+    void checkAfterTheResponseDoesNotReadTheConnection() throws IOException {
+        fixture.onCall = _ -> arrival.complete(RequestContext.getCurrent());
+        try (Socket socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
+            socket.getOutputStream()
+                    .write("DELETE /v1/datasets/d HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+            socket.getInputStream().readAllBytes();
+            socket.setSoLinger(true, 30);
+        }
+
+        assertThat(arrival.join().isClientConnected().getAsBoolean()).isTrue();
+    }
+
+    @Test
     void probeReportsWhetherARequestIsBeingServed() {
         fixture.onCall = method -> {
             if (method.equals("verifyVersion")) {

@@ -71,9 +71,9 @@ final class DistributedSearch {
         Duration maxWait =
                 Duration.ofNanos(Math.min(QueryAdmission.MAX_WAIT.toNanos(), deadline.getRemainingNanos() / 2));
         if (knnQueries.size() == requested.size()) {
-            admission.runKnnSearch(maxWait, interactiveSteps);
+            admission.runKnnSearch(maxWait, deadline, interactiveSteps);
         } else {
-            admission.runInteractiveSearch(maxWait, interactiveSteps);
+            admission.runInteractiveSearch(maxWait, deadline, interactiveSteps);
         }
         for (List<QueryProgress> group : groupDeferredQueries()) {
             reserveAnswers(group.stream().map(QueryProgress::getQuery).toList(), rowCount);

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fault or a restart lowers the capacity for longer than a burst lasts. Requests above the limit therefore wait in a queue,
  * where they use no processor, until the backlog has proved to be permanent. See journal/K19-worker-loss-under-load.md.
+ *
+ * <p>The queue is served in arrival order until a client disconnects. The oldest request is then the closest to its client's timeout, and
+ * would be cancelled during its search, so the newest one is served first. See journal/K257-retry-storm.md.
  */
 final class QueryAdmission {
     /** The lowest limit in a small cluster, because a node that receives few requests also completes few. */
@@ -64,30 +68,38 @@ final class QueryAdmission {
 
     private long refusalNanoTime;
 
+    /** Until when the newest request is served first. */
+    private long newestFirstEndNanoTime;
+
     /** Creates an admission in which no request waits once {@code maxRequestCount} run or wait. */
     QueryAdmission(Scheduler scheduler, IntSupplier nodeCounter, int maxRequestCount) {
         this.nodeCounter = nodeCounter;
         this.scheduler = scheduler;
         this.maxRequestCount = maxRequestCount;
+        newestFirstEndNanoTime = scheduler.getNanoTime();
     }
 
     /**
      * Runs the steps of a request that use the interactive connections, or throws {@link ErrorCode#OVERLOADED}.
      *
      * @param maxWait how long the request may wait for its admission
+     * @param deadline ends the wait if the request is cancelled
      */
-    void runInteractiveSearch(Duration maxWait, Runnable search) {
-        runSearch(maxWait, search, /* isKnn= */ false);
+    void runInteractiveSearch(Duration maxWait, Deadline deadline, Runnable search) {
+        runSearch(maxWait, deadline, search, /* isKnn= */ false);
     }
 
     /** The same for kNN queries, which may use a quarter of the limit even while slow range queries fill it. */
-    void runKnnSearch(Duration maxWait, Runnable search) {
-        runSearch(maxWait, search, /* isKnn= */ true);
+    void runKnnSearch(Duration maxWait, Deadline deadline, Runnable search) {
+        runSearch(maxWait, deadline, search, /* isKnn= */ true);
     }
 
-    private void runSearch(Duration maxWait, Runnable search, boolean isKnn) {
+    private void runSearch(Duration maxWait, Deadline deadline, Runnable search, boolean isKnn) {
         Waiter waiter = admitOrEnqueue(maxWait, isKnn);
-        if (waiter != null && !new Tasks(scheduler).awaitDone(waiter.admission, maxWait)) {
+        deadline.getCancellation().thenRun(this::recordCancellation);
+        if (waiter != null) {
+            new Tasks(scheduler)
+                    .awaitDone(CompletableFuture.anyOf(waiter.admission, deadline.getCancellation()), maxWait);
             refuseIfQueued(waiter);
         }
         boolean hasSucceeded = false;
@@ -126,7 +138,11 @@ final class QueryAdmission {
         return waiter;
     }
 
-    /** Does nothing if {@code waiter} was admitted after its timeout. */
+    private synchronized void recordCancellation() {
+        newestFirstEndNanoTime = scheduler.getNanoTime() + MAX_BACKLOG_DURATION.toNanos();
+    }
+
+    /** Does nothing if {@code waiter} has been admitted. */
     private synchronized void refuseIfQueued(Waiter waiter) {
         if (waiters.remove(waiter)) {
             throw recordRefusal();
@@ -142,7 +158,10 @@ final class QueryAdmission {
         }
         int limit = computeLimit();
         List<Waiter> admitted = new ArrayList<>();
-        for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
+        Iterator<Waiter> iterator = scheduler.getNanoTime() - newestFirstEndNanoTime < 0
+                ? waiters.descendingIterator()
+                : waiters.iterator();
+        while (iterator.hasNext()) {
             Waiter waiter = iterator.next();
             if (isWithinLimit(limit, waiter.isKnn)) {
                 iterator.remove();

@@ -32,6 +32,7 @@ import org.gngtree.cluster.rows.InputRows;
 import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Hits;
@@ -62,7 +63,7 @@ public final class QueryService {
     /** Separate, so that a backlog of batches refuses no single query. */
     private final QueryAdmission batchAdmission;
 
-    /** The high half distinguishes the nodes. A collision can only delay or cause a hedge. */
+    /** The high half distinguishes the nodes. A collision can only delay a hedge, or cause a hedge or a failover. */
     private final AtomicLong nextRequestId;
 
     public QueryService(NodeContext node, CatalogReader catalogReader, ManifestCache manifests, InputRows inputRows) {
@@ -155,7 +156,8 @@ public final class QueryService {
         QueryRequest first = requests.getFirst();
         connectionWarmer.recordUse();
         CompletableFuture<Boolean> queryEnd = new CompletableFuture<>();
-        try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())) {
+        try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())
+                .cancelOnDisconnect(RequestContext.getCurrent())) {
             List<Query> queries = QueryParser.parseQueries(requests);
             PinnedVersion pinned = findLocalVersion(dataset, first)
                     .orElseGet(() -> deadline.runWithDeadline(() -> pinVersion(dataset, first)));

@@ -45,6 +45,7 @@ final class SearchRelay {
     void registerHandler() {
         node.rpc().registerHandler(SearchMethods.RELAY, this::relayRequest);
         node.rpc().registerAsyncHandler(SearchMethods.CHECK_RELAY, runningRequests::checkProgress);
+        node.rpc().registerAsyncHandler(SearchMethods.CANCEL_RELAY, runningRequests::cancelRequest);
     }
 
     private SearchReply relayRequest(SearchRequest request) {
@@ -66,7 +67,8 @@ final class SearchRelay {
                 new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
             ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
                     node, routes, findCatalog(request.build()), request.build(), request.requestId(), deadline, memory);
-            Runnable removeCall = runningRequests.addCall(request.requestId(), dispatcher::isProgressing);
+            Runnable removeCall =
+                    runningRequests.addCall(request.requestId(), dispatcher::isProgressing, deadline::cancelRequest);
             try {
                 dispatcher.runQueries(
                         "relay",

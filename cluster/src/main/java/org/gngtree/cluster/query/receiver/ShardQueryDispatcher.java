@@ -56,6 +56,7 @@ final class ShardQueryDispatcher {
     private final Deadline deadline;
     private final RequestMemory memory;
     private final List<Explanation.Step> steps = new ArrayList<>();
+
     private int callCount;
     private long maxWorkerNanos;
 
@@ -141,8 +142,8 @@ final class ShardQueryDispatcher {
     void runLargeQueries(
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries, Consumer<Part> sink) {
         Scatter<Target, Reply> scatter = new Scatter<>(
-                (worker, targets) -> startCall(
-                        worker, targets, shardQueries, request -> node.peers().startCall(worker, method, request)),
+                (worker, targets) ->
+                        startCall(worker, targets, shardQueries, request -> sendRequest(worker, method, request)),
                 node.scheduler(),
                 HedgePolicy.LARGE_QUERY,
                 this::orderReplicas);
@@ -200,8 +201,8 @@ final class ShardQueryDispatcher {
                 name,
                 targetFunction.apply(items),
                 shardQueries,
-                request -> latencies.sampleCall(
-                        request.shardQueries().size(), () -> node.peers().startCall(name, method, request)));
+                request ->
+                        latencies.sampleCall(request.shardQueries().size(), () -> sendRequest(name, method, request)));
         HedgePolicy hedgePolicy = latencies.createHedgePolicy(shardQueries.size());
         checkInterval = hedgePolicy.maxDelay().plus(hedgePolicy.minDelay());
         return new Scatter<>(callStarter, node.scheduler(), hedgePolicy, nodeFunction)
@@ -209,6 +210,26 @@ final class ShardQueryDispatcher {
                 .delayRepeatedHedging()
                 .limitConcurrency(computeCallLimit(ShardQuery.estimateBytes(shardQueries)
                         + SearchMethods.computeMaxHitCount(shardQueries) * HitAccumulator.BYTES_PER_HIT));
+    }
+
+    /** Starts a call that is cancelled on node {@code name} too if the request is. */
+    private CompletableFuture<SearchReply> sendRequest(
+            String name, RpcMethod<SearchRequest, SearchReply> method, SearchRequest request) {
+        CompletableFuture<SearchReply> call = node.peers().startCall(name, method, request);
+        // Unlike the call, this future does not retain the reply.
+        CompletableFuture<Boolean> callEnd = call.handle((_, _) -> true);
+        deadline.getCancellation().thenRun(() -> {
+            if (!callEnd.isDone()) {
+                node.peers()
+                        .startCall(
+                                name,
+                                method.equals(SearchMethods.RELAY)
+                                        ? SearchMethods.CANCEL_RELAY
+                                        : SearchMethods.CANCEL_SEARCH,
+                                requestId);
+            }
+        });
+        return call;
     }
 
     /** Other requests avoid a node until it confirms progress or ends the call. */

@@ -58,6 +58,7 @@ public final class SearchService {
         registerSearch(SearchMethods.SEARCH_LARGE, (_, _) -> Long.MAX_VALUE);
         registerSearch(SearchMethods.SEARCH_TO_LIMIT, (_, query) -> query.getMaxHitCount() - 1L);
         node.rpc().registerAsyncHandler(SearchMethods.CHECK_PROGRESS, runningRequests::checkProgress);
+        node.rpc().registerAsyncHandler(SearchMethods.CANCEL_SEARCH, runningRequests::cancelRequest);
         InputScan.registerHandler(node, store);
         RowFetcher.registerHandler(node, store);
     }
@@ -100,7 +101,7 @@ public final class SearchService {
                 waves,
                 deferredRows,
                 manifest.map(ManifestCache.LoadedManifest::router).orElse(null));
-        Runnable removeCall = runningRequests.addCall(request.requestId(), job::isProgressing);
+        Runnable removeCall = runningRequests.addCall(request.requestId(), job::isProgressing, job::cancelSteps);
         return admission
                 .startReply(purpose, waves.cost(), new WorkerSearch(services, request, options, job)::startSearch)
                 .whenComplete((_, _) -> removeCall.run())

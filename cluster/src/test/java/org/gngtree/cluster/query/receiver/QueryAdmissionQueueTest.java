@@ -7,11 +7,11 @@ import static org.gngtree.cluster.query.receiver.QueryAdmission.MIN_REQUEST_LIMI
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.query.ManualScheduler;
+import org.gngtree.cluster.runtime.Deadline;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +57,25 @@ class QueryAdmissionQueueTest {
     }
 
     @Test
+    void cancelledRequestLeavesTheQueueAndReversesItForAWhile() {
+        Request cancelled = startQueuedRangeQuery();
+        Request oldest = startQueuedRangeQuery();
+        Request middle = startQueuedRangeQuery();
+        Request newest = startQueuedRangeQuery();
+
+        cancelled.deadline.cancelRequest();
+        cancelled.refusal.join();
+        running.get(0).finishSearch();
+        newest.searchStart.join();
+        scheduler.advanceTime(Duration.ofSeconds(3));
+        running.get(1).finishSearch();
+        oldest.searchStart.join();
+
+        assertThat(cancelled.searchStart).isNotDone();
+        assertThat(middle.searchStart).isNotDone();
+    }
+
+    @Test
     void fullQueueRefusesAtOnceButAdmitsKnnQueries() {
         for (int index = 0; index < QUEUE_LENGTH; index++) {
             startQueuedRangeQuery();
@@ -94,19 +113,24 @@ class QueryAdmissionQueueTest {
         return request;
     }
 
+    private interface Runner {
+        void runSearch(Duration maxWait, Deadline deadline, Runnable search);
+    }
+
     /** A request on its own thread. */
     private final class Request {
         private final CompletableFuture<Boolean> searchStart = new CompletableFuture<>();
         private final CompletableFuture<Boolean> searchEnd = new CompletableFuture<>();
         private final CompletableFuture<ErrorCode> refusal = new CompletableFuture<>();
+        private final Deadline deadline = Deadline.start(scheduler, null);
         private final CompletableFuture<Void> timer;
 
         /** Returns once the request runs, waits or is refused. */
-        Request(BiConsumer<Duration, Runnable> runner, Duration maxWait) {
+        Request(Runner runner, Duration maxWait) {
             CompletableFuture<CompletableFuture<Void>> timerStart = scheduler.watchNextTimer();
             Thread.startVirtualThread(() -> {
                 try {
-                    runner.accept(maxWait, () -> {
+                    runner.runSearch(maxWait, deadline, () -> {
                         searchStart.complete(true);
                         searchEnd.join();
                     });

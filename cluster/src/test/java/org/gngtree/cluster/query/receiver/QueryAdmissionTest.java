@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.query.ManualScheduler;
+import org.gngtree.cluster.runtime.Deadline;
 import org.junit.jupiter.api.Test;
 
 /** Nested searches stand for concurrent requests. */
@@ -16,6 +17,7 @@ class QueryAdmissionTest {
     private static final Duration LONG_BACKLOG = Duration.ofSeconds(3);
 
     private final ManualScheduler scheduler = new ManualScheduler();
+    private final Deadline deadline = Deadline.start(scheduler, null);
     private int nodeCount = 5;
     private final QueryAdmission admission = new QueryAdmission(scheduler, () -> nodeCount, 192);
 
@@ -79,7 +81,7 @@ class QueryAdmissionTest {
         holdRequests(MIN_REQUEST_LIMIT - 1, () -> {
             scheduler.advanceTime(LONG_BACKLOG);
             for (int index = 0; index < MIN_REQUEST_LIMIT + 5; index++) {
-                admission.runInteractiveSearch(Duration.ZERO, () -> {});
+                admission.runInteractiveSearch(Duration.ZERO, deadline, () -> {});
             }
             holdRequests(6, () -> assertThat(isAdmitted()).isFalse());
             scheduler.advanceTime(Duration.ofSeconds(2));
@@ -95,7 +97,7 @@ class QueryAdmissionTest {
         holdRequests(MIN_REQUEST_LIMIT - 1, () -> {
             scheduler.advanceTime(LONG_BACKLOG);
             for (int index = 0; index < 100; index++) {
-                assertThatThrownBy(() -> admission.runInteractiveSearch(Duration.ZERO, failingSearch))
+                assertThatThrownBy(() -> admission.runInteractiveSearch(Duration.ZERO, deadline, failingSearch))
                         .hasMessage("injected failure");
             }
             holdRequests(1, () -> assertThat(isAdmitted()).isFalse());
@@ -107,13 +109,13 @@ class QueryAdmissionTest {
         if (requestCount == 0) {
             action.run();
         } else {
-            admission.runInteractiveSearch(Duration.ZERO, () -> holdRequests(requestCount - 1, action));
+            admission.runInteractiveSearch(Duration.ZERO, deadline, () -> holdRequests(requestCount - 1, action));
         }
     }
 
     private boolean isAdmitted() {
         try {
-            admission.runInteractiveSearch(Duration.ZERO, () -> {});
+            admission.runInteractiveSearch(Duration.ZERO, deadline, () -> {});
             return true;
         } catch (ApiException error) {
             assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
@@ -125,7 +127,7 @@ class QueryAdmissionTest {
     private int countAdmittedKnnQueries() {
         AtomicInteger admittedCount = new AtomicInteger();
         try {
-            admission.runKnnSearch(Duration.ZERO, () -> admittedCount.set(1 + countAdmittedKnnQueries()));
+            admission.runKnnSearch(Duration.ZERO, deadline, () -> admittedCount.set(1 + countAdmittedKnnQueries()));
         } catch (ApiException error) {
             assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
         }
