@@ -26,6 +26,7 @@ import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.cluster.membership.LeaderMethods;
+import org.gngtree.cluster.membership.SpeedReport;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Memoizer;
@@ -227,7 +228,7 @@ final class EmulatedWorkers {
                             hasHeartbeat
                                     ? new Heartbeat(name, 1L << 50, 0, catalog.revision(), Set.of(), Set.of(), 0, null)
                                     : null,
-                            Set.of()));
+                            new SpeedReport(name, false, Set.of(), Set.of())));
                     maxSyncNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
                     maxTimedOutCount.accumulateAndGet(reply.timedOutNodes().size(), Math::max);
                     timedOutNodes = reply.timedOutNodes();

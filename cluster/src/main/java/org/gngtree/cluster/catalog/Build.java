@@ -128,7 +128,7 @@ public record Build(
                 state,
                 progress.fraction(),
                 progress.phase(),
-                progress.waitingReason(),
+                progress.waitingReason() != null ? progress.waitingReason() : progress.delayReason(),
                 committed == null ? null : committed.number(),
                 committed == null ? null : committed.treeDigest(),
                 outcome == null ? null : outcome.elapsedSeconds(),
@@ -161,9 +161,22 @@ public record Build(
         }
     }
 
-    /** How far a build has come, and why it cannot proceed if it is waiting. */
+    /**
+     * How far a build has come, and why it cannot proceed if it is waiting.
+     *
+     * @param delayReason why it proceeds slowly; unlike {@code waitingReason}, it lets no other build overtake
+     */
     public record Progress(
-            double fraction, String phase, @Nullable String waitingReason, Map<String, Double> phaseSeconds) {
+            double fraction,
+            String phase,
+            @Nullable String waitingReason,
+            Map<String, Double> phaseSeconds,
+            @Nullable String delayReason) {
+        public Progress(
+                double fraction, String phase, @Nullable String waitingReason, Map<String, Double> phaseSeconds) {
+            this(fraction, phase, waitingReason, phaseSeconds, null);
+        }
+
         /** Returns {@code reported} with the high-water marks of both, since a new leader repeats work. */
         public Progress advanceTo(Progress reported) {
             Map<String, Double> maxSeconds = new LinkedHashMap<>(phaseSeconds);
@@ -173,7 +186,8 @@ public record Build(
                     Math.clamp(reported.fraction, fraction, MAX_UNCOMMITTED_PROGRESS),
                     isLaterPhase ? reported.phase : phase,
                     reported.waitingReason,
-                    maxSeconds);
+                    maxSeconds,
+                    reported.delayReason);
         }
     }
 

@@ -25,6 +25,7 @@ import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.rpc.StragglerMonitor;
 import org.gngtree.cluster.runtime.Mailbox;
 import org.gngtree.cluster.runtime.Scheduler;
 
@@ -32,7 +33,7 @@ import org.gngtree.cluster.runtime.Scheduler;
  * Runs idempotent tasks that any worker can execute, with retries and speculation.
  *
  * <p>Tasks are queued from the heaviest down, each on the worker with the least weight so far. That keeps the tail short, and is repeatable, so a second dispatch finds the results that
- * the workers remember. The tasks of an unavailable worker go to the others. A straggling task gets a duplicate, and the first result wins.
+ * the workers remember. The tasks of an unavailable worker go to the others. A task that straggles, or whose worker counts as slow, gets a duplicate, and the first result wins.
  *
  * @param <R> the result type
  */
@@ -62,6 +63,7 @@ public final class TaskDispatcher<R> {
     private final Scheduler scheduler;
     private final Supplier<SequencedMap<String, Integer>> slotCountSupplier;
     private final Predicate<String> isLowOnSpace;
+    private final StragglerMonitor stragglers;
     private final BiFunction<String, Integer, R> call;
     private final BiConsumer<Integer, R> sink;
     private final Mailbox mailbox;
@@ -87,7 +89,14 @@ public final class TaskDispatcher<R> {
             boolean allowsStealing,
             BiFunction<String, Integer, R> call,
             BiConsumer<Integer, R> sink) {
-        this(node.scheduler(), () -> listSlotCounts(node), node.peers()::isLowOnSpace, allowsStealing, call, sink);
+        this(
+                node.scheduler(),
+                () -> listSlotCounts(node),
+                node.peers()::isLowOnSpace,
+                node.catalogClient().getSpeeds(),
+                allowsStealing,
+                call,
+                sink);
     }
 
     /** Creates a dispatcher whose available workers are the keys of the map from {@code slotCountSupplier}. */
@@ -95,12 +104,14 @@ public final class TaskDispatcher<R> {
             Scheduler scheduler,
             Supplier<SequencedMap<String, Integer>> slotCountSupplier,
             Predicate<String> isLowOnSpace,
+            StragglerMonitor stragglers,
             boolean allowsStealing,
             BiFunction<String, Integer, R> call,
             BiConsumer<Integer, R> sink) {
         this.scheduler = scheduler;
         this.slotCountSupplier = slotCountSupplier;
         this.isLowOnSpace = isLowOnSpace;
+        this.stragglers = stragglers;
         this.call = call;
         this.sink = sink;
         this.mailbox = new Mailbox(scheduler);
@@ -228,7 +239,13 @@ public final class TaskDispatcher<R> {
             boolean isOverdue = scheduler.getNanoTime() - task.lastStartNanoTime > delayNanos * getRelativeSize(task);
             boolean isAllowed =
                     isDuplicated ? task.runningAttemptCount < MAX_CONCURRENT_ATTEMPT_COUNT : duplicateBudget > 0;
-            if (isOverdue && isAllowed && tryStartDuplicate(task) && !isDuplicated) {
+            String lastWorker = task.triedWorkers.getLast();
+            if (isOverdue) {
+                stragglers.reportOverdueCall(lastWorker);
+            }
+            if (((isOverdue && isAllowed) || stragglers.isSlow(lastWorker))
+                    && tryStartDuplicate(task)
+                    && !isDuplicated) {
                 duplicateBudget--;
             }
         }

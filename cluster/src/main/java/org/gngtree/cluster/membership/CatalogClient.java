@@ -6,9 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,10 +57,9 @@ public final class CatalogClient {
     private volatile @Nullable String unconfirmedReason;
     private volatile @Nullable Long lastSyncNanoTime;
     private volatile Set<String> timedOutNodes = Set.of();
-    private volatile Set<String> slowNodes = Set.of();
     private volatile Set<String> lowSpaceNodes = Set.of();
     private volatile Map<String, Long> silenceNanos = Map.of();
-    private final Set<String> unreportedStragglers = new ConcurrentSkipListSet<>();
+    private final NodeSpeeds speeds = new NodeSpeeds();
     private volatile String preferredAddress;
     private volatile @Nullable String pollingLeaderAddress;
 
@@ -142,7 +139,7 @@ public final class CatalogClient {
 
     /** Returns whether the leader last reported {@code node} as slow. All nodes then avoid it, and agree on that. */
     public boolean isSlow(String node) {
-        return slowNodes.contains(node);
+        return speeds.isSlow(node);
     }
 
     boolean isLowOnSpace(String node) {
@@ -154,9 +151,8 @@ public final class CatalogClient {
         return silenceNanos;
     }
 
-    /** Tells the leader, with the next heartbeat, that {@code node} lost a race against a hedged call. */
-    public void reportStraggler(String node) {
-        unreportedStragglers.add(node);
+    public NodeSpeeds getSpeeds() {
+        return speeds;
     }
 
     /** Returns a catalog that includes every command committed before the call. */
@@ -349,13 +345,11 @@ public final class CatalogClient {
 
     private LeaderMethods.SyncReply synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {
         Catalog requested = getCatalog();
-        Set<String> stragglers = new TreeSet<>(unreportedStragglers);
-        unreportedStragglers.removeAll(stragglers);
         LeaderMethods.SyncRequest request = new LeaderMethods.SyncRequest(
-                requested.revision(), requested.historyHash(), linearizable, heartbeat, stragglers);
+                requested.revision(), requested.historyHash(), linearizable, heartbeat, speeds.takeReport(nodeName));
         LeaderMethods.SyncReply reply = requestUpdate(request);
+        speeds.applyReply(reply);
         timedOutNodes = reply.timedOutNodes();
-        slowNodes = reply.slowNodes();
         lowSpaceNodes = reply.lowSpaceNodes();
         silenceNanos = Objects.requireNonNullElse(reply.silenceNanos(), silenceNanos);
         replica.applyUpdate(reply.epoch(), reply.update(), requested, reply.unconfirmedReason() == null);

@@ -47,7 +47,7 @@ public final class LeaderMethods {
 
             boolean linearizable,
             @Nullable Heartbeat heartbeat,
-            Set<String> stragglers) {}
+            SpeedReport speedReport) {}
 
     /**
      * The changes, the nodes without a recent heartbeat, and the workers that were recently far slower than others.
@@ -63,6 +63,7 @@ public final class LeaderMethods {
             @Nullable Long transferId,
             Set<String> timedOutNodes,
             Set<String> slowNodes,
+            Set<String> startingNodes,
             Set<String> lowSpaceNodes,
             @Nullable Map<String, Long> silenceNanos,
             @Nullable String unconfirmedReason) {}

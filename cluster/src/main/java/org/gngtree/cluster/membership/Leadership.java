@@ -47,7 +47,7 @@ public final class Leadership {
     private final HeartbeatPoller heartbeatPoller;
     private final UpdateThrottle updateThrottle;
     private final FetchStallDetector fetchStallDetector;
-    private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
+    private final SpeedTracker speedTracker;
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
     private final SharedAction commitRecord =
@@ -74,6 +74,7 @@ public final class Leadership {
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
         failureDetector.inheritSilences(node.catalogClient().getSilenceNanos());
+        this.speedTracker = new SpeedTracker(node);
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
         this.fetchStallDetector = new FetchStallDetector(node.scheduler());
@@ -162,10 +163,8 @@ public final class Leadership {
                 epoch,
                 transferId,
                 timedOutNodes,
-                slowNodeDetector.addReports(
-                        request.stragglers(),
-                        node.scheduler().getNanoTime(),
-                        getCatalog().members().size() - timedOutNodes.size()),
+                speedTracker.addReport(request.speedReport(), getCatalog(), timedOutNodes),
+                speedTracker.listStartingNodes(timedOutNodes),
                 failureDetector.getLowSpaceNodes(),
                 heartbeat != null && isCoordinator(heartbeat.node())
                         ? failureDetector.measureSilences(
@@ -173,6 +172,10 @@ public final class Leadership {
                                 node.scheduler().getNanoTime())
                         : null,
                 historyGuard.findUnconfirmedReason().orElse(null));
+    }
+
+    public SpeedTracker getSpeedTracker() {
+        return speedTracker;
     }
 
     private boolean isCoordinator(String name) {

@@ -2,41 +2,114 @@ package org.gngtree.cluster.membership;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Decides, from reports of lost hedged races, which workers all nodes should avoid.
+ * Decides which workers all nodes should avoid. Not thread-safe.
  *
- * <p>Avoiding a healthy worker is costly, because its peers must serve its partitions. One lost race is common, for
- * example after a page cache miss, so a worker counts as slow only after several.
+ * <p>Avoiding a healthy worker is costly, because its peers must serve its partitions. An overdue call therefore only selects a worker
+ * for a {@link ThroughputProbe}, and it counts as slow while it fails the probes. A slow processor passes them, so several lost races
+ * suffice too, but only in a cluster that loses little capacity by a mistake. See journal/K256-slow-worker.md.
  */
 final class SlowNodeDetector {
-    private static final int MIN_REPORT_COUNT = 3;
-    private static final long REPORT_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
-    private static final long SLOW_NANOS = Duration.ofMinutes(2).toNanos();
-    /** At most one in this many nodes counts as slow, so that false reports cannot cascade. */
+    private static final int MIN_LOST_RACE_COUNT = 3;
+    private static final long LOST_RACE_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final long STRAGGLER_NANOS = Duration.ofMinutes(2).toNanos();
+    private static final long OVERDUE_WINDOW_NANOS = Duration.ofSeconds(4).toNanos();
+    private static final long HEALTHY_PROBE_INTERVAL_NANOS =
+            Duration.ofSeconds(1).toNanos();
+    private static final long SLOW_PROBE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Beyond the first, at most one in this many nodes counts as slow, so that mistakes cannot cascade. */
     private static final int NODES_PER_SLOW_NODE = 12;
 
-    private final Map<String, Queue<Long>> reportNanoTimes = new HashMap<>();
-    private final Map<String, Long> slowNanoTimes = new TreeMap<>();
+    private final Map<String, Queue<Long>> lostRaceNanoTimes = new TreeMap<>();
+    private final Map<String, Queue<Long>> overdueNanoTimes = new TreeMap<>();
+    private final Map<String, Long> stragglerNanoTimes = new TreeMap<>();
+    private final Map<String, Long> passedProbeNanoTimes = new TreeMap<>();
 
-    /** Records one report for each of {@code stragglers}, and returns the slow nodes. */
-    synchronized Set<String> addReports(Set<String> stragglers, long nanoTime, int liveNodeCount) {
-        int maxSlowCount = liveNodeCount / NODES_PER_SLOW_NODE;
-        slowNanoTimes.values().removeIf(start -> maxSlowCount == 0 || nanoTime - start > SLOW_NANOS);
-        for (String straggler : stragglers) {
-            Queue<Long> reports = reportNanoTimes.computeIfAbsent(straggler, key -> new ArrayDeque<>());
-            reports.removeIf(reportNanoTime -> nanoTime - reportNanoTime > REPORT_WINDOW_NANOS);
-            reports.add(nanoTime);
-            if (reports.size() >= MIN_REPORT_COUNT && slowNanoTimes.size() < maxSlowCount) {
-                slowNanoTimes.putIfAbsent(straggler, nanoTime);
-            }
+    /** The time of each slow worker's last probe, in the order of their first ones. */
+    private final Map<String, Long> failedProbeNanoTimes = new LinkedHashMap<>();
+
+    /** Records {@code report}, and returns the slow nodes. */
+    Set<String> addReport(SpeedReport report, long nanoTime, int liveNodeCount) {
+        // Behind a slow link, all peers seem slow.
+        if (!failedProbeNanoTimes.containsKey(report.sender())) {
+            addTimes(lostRaceNanoTimes, report.stragglers(), nanoTime);
+            addTimes(overdueNanoTimes, report.overdueNodes(), nanoTime);
         }
-        return new TreeSet<>(slowNanoTimes.keySet());
+        removeTimesBefore(lostRaceNanoTimes, nanoTime - LOST_RACE_WINDOW_NANOS);
+        removeTimesBefore(overdueNanoTimes, nanoTime - OVERDUE_WINDOW_NANOS);
+        passedProbeNanoTimes
+                .values()
+                .removeIf(probeNanoTime -> nanoTime - probeNanoTime > HEALTHY_PROBE_INTERVAL_NANOS);
+        int maxSlowCount = liveNodeCount / NODES_PER_SLOW_NODE;
+        stragglerNanoTimes.values().removeIf(start -> maxSlowCount == 0 || nanoTime - start > STRAGGLER_NANOS);
+        lostRaceNanoTimes.forEach((name, nanoTimes) -> {
+            if (nanoTimes.size() >= MIN_LOST_RACE_COUNT && stragglerNanoTimes.size() < maxSlowCount) {
+                stragglerNanoTimes.putIfAbsent(name, nanoTime);
+            }
+        });
+        return Stream.concat(failedProbeNanoTimes.keySet().stream(), stragglerNanoTimes.keySet().stream())
+                .distinct()
+                .limit(Math.max(1, maxSlowCount))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Forgets the nodes for which {@code isDown} holds, so that they do not count against the limit. */
+    void removeNodes(Predicate<String> isDown) {
+        Stream.of(lostRaceNanoTimes, overdueNanoTimes, stragglerNanoTimes, failedProbeNanoTimes)
+                .forEach(map -> map.keySet().removeIf(isDown));
+    }
+
+    /** Returns a slow worker whose next probe is due, or else the most reported one without a recent probe. */
+    Optional<String> selectProbeTarget(long nanoTime) {
+        return failedProbeNanoTimes.entrySet().stream()
+                .filter(probe -> nanoTime - probe.getValue() > SLOW_PROBE_INTERVAL_NANOS * failedProbeNanoTimes.size())
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .or(() ->
+                        findMostOverdueNode(name -> !hasFailedProbe(name) && !passedProbeNanoTimes.containsKey(name)));
+    }
+
+    /** Returns the node with the most recent reports of overdue calls, among those that match {@code filter}. */
+    Optional<String> findMostOverdueNode(Predicate<String> filter) {
+        return overdueNanoTimes.entrySet().stream()
+                .filter(reports -> filter.test(reports.getKey()))
+                .max(Comparator.comparingInt(reports -> reports.getValue().size()))
+                .map(Map.Entry::getKey);
+    }
+
+    boolean hasFailedProbe(String name) {
+        return failedProbeNanoTimes.containsKey(name);
+    }
+
+    void recordProbe(String name, boolean isSlow, long nanoTime) {
+        if (isSlow) {
+            failedProbeNanoTimes.put(name, nanoTime);
+        } else {
+            failedProbeNanoTimes.remove(name);
+            passedProbeNanoTimes.put(name, nanoTime);
+        }
+    }
+
+    private static void addTimes(Map<String, Queue<Long>> nanoTimesByNode, Set<String> names, long nanoTime) {
+        names.forEach(name ->
+                nanoTimesByNode.computeIfAbsent(name, _ -> new ArrayDeque<>()).add(nanoTime));
+    }
+
+    private static void removeTimesBefore(Map<String, Queue<Long>> nanoTimesByNode, long minNanoTime) {
+        nanoTimesByNode.values().forEach(nanoTimes -> nanoTimes.removeIf(nanoTime -> nanoTime - minNanoTime < 0));
+        nanoTimesByNode.values().removeIf(Queue::isEmpty);
     }
 }

@@ -15,6 +15,7 @@ import org.gngtree.cluster.membership.CatalogGossip;
 import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.QuorumRead;
+import org.gngtree.cluster.membership.ThroughputProbe;
 import org.gngtree.cluster.migration.ShardConverter;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.monitor.QueryStatisticsCollector;
@@ -109,6 +110,7 @@ public final class ClusterNode {
 
         new SearchService(node, store, shards, manifests, rows).registerHandlers();
         ClusterClock.registerHandler(node);
+        new ThroughputProbe(node).registerHandlers(diskProbe::writeAndRead);
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
         queryCounters = new QueryCounters(self.name());
         api = CompositeApi.combineImplementations(

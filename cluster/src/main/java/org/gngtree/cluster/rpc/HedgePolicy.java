@@ -1,6 +1,7 @@
 package org.gngtree.cluster.rpc;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -17,6 +18,9 @@ public record HedgePolicy(Duration minDelay, double medianFactor, Duration maxDe
     /** For calls that queue behind builds and each other, where a duplicate would repeat seconds of work. */
     public static final HedgePolicy LARGE_QUERY = new HedgePolicy(Duration.ofSeconds(5), 4, Duration.ofSeconds(10));
 
+    /** For {@link StragglerMonitor#reportOverdueCall}. A report costs one small probe, so it can precede a hedge. */
+    public static final HedgePolicy OVERDUE = new HedgePolicy(Duration.ofSeconds(1), 4, RpcMethod.LONG_TIMEOUT);
+
     /** Returns the delay in nanoseconds, given the durations of the finished ones among {@code callCount} calls. */
     public long getDelayNanos(List<Long> finishedNanos, int callCount) {
         if (finishedNanos.isEmpty() || finishedNanos.size() < callCount / 2) {
@@ -28,6 +32,6 @@ public record HedgePolicy(Duration minDelay, double medianFactor, Duration maxDe
 
     /** Returns how often running calls are compared with the delay. */
     public Duration getCheckInterval() {
-        return minDelay.dividedBy(4);
+        return Collections.min(List.of(minDelay, OVERDUE.minDelay)).dividedBy(4);
     }
 }

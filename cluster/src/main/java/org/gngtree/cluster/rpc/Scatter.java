@@ -46,7 +46,7 @@ public final class Scatter<I, R> {
     private final HedgePolicy hedgePolicy;
     private final Function<I, List<String>> replicaFunction;
     private final CallStarter<I, R> callStarter;
-    private Consumer<String> stragglerListener = node -> {};
+    private StragglerMonitor stragglers = StragglerMonitor.NONE;
     private int maxGroupCount = Integer.MAX_VALUE;
     private BooleanSupplier substituteBudget = () -> true;
     private BooleanSupplier isHedgingPostponed = () -> false;
@@ -130,9 +130,9 @@ public final class Scatter<I, R> {
         return this;
     }
 
-    /** Reports each node whose call is still running when its substitutes have finished. Returns this scatter. */
-    public Scatter<I, R> reportStragglersTo(Consumer<String> listener) {
-        stragglerListener = listener;
+    /** Reports late calls to {@code monitor}, and hedges a call as soon as its node counts as slow, even while hedging is postponed. Returns this scatter. */
+    public Scatter<I, R> monitorStragglersWith(StragglerMonitor monitor) {
+        stragglers = monitor;
         return this;
     }
 
@@ -330,8 +330,8 @@ public final class Scatter<I, R> {
             } else {
                 parent.substituteReplies.addAll(replies);
                 if (--parent.pendingSubstituteCount == 0) {
-                    if (parent.callError == null) {
-                        stragglerListener.accept(parent.node);
+                    if (parent.callError == null && !stragglers.isSlow(parent.node)) {
+                        stragglers.reportLostRace(parent.node);
                     }
                     coverGroup(parent, parent.substituteReplies);
                 }
@@ -421,9 +421,21 @@ public final class Scatter<I, R> {
         private void hedgeGroups() {
             long nanoTime = scheduler.getNanoTime();
             long delayNanos = hedgePolicy.getDelayNanos(finishedNanos, Math.min(topGroupCount, maxGroupCount));
-            groups.removeIf(group -> group.isSubstituted || !group.isNeeded());
+            long reportDelayNanos =
+                    HedgePolicy.OVERDUE.getDelayNanos(finishedNanos, Math.min(topGroupCount, maxGroupCount));
+            groups.removeIf(group -> group.callError != null || !group.isNeeded());
             for (Group group : List.copyOf(groups)) {
                 long elapsedNanos = nanoTime - group.progressNanoTime;
+                if (elapsedNanos > reportDelayNanos) {
+                    stragglers.reportOverdueCall(group.node);
+                }
+                if (group.isSubstituted) {
+                    continue;
+                }
+                if (stragglers.isSlow(group.node)) {
+                    substituteGroup(group);
+                    continue;
+                }
                 boolean isOverdue = elapsedNanos > hedgePolicy.maxDelay().toNanos();
                 boolean mayHedgeEarly =
                         (hedgesSubstitutesEarly || group.excludedNodes.isEmpty()) && !isHedgingPostponed.getAsBoolean();

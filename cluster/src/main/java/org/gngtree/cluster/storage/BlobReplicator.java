@@ -20,6 +20,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.StragglerMonitor;
 import org.gngtree.cluster.runtime.Mailbox;
 import org.jspecify.annotations.Nullable;
 
@@ -147,8 +148,13 @@ public final class BlobReplicator {
         private void startTargets() {
             Duration delay = Duration.ofNanos(STRAGGLER_POLICY.getDelayNanos(finishedNanos, 1));
             List<String> expectedHolders = new ArrayList<>(holders);
+            Duration reportDelay = Duration.ofNanos(HedgePolicy.OVERDUE.getDelayNanos(finishedNanos, 1));
+            StragglerMonitor stragglers = node.catalogClient().getSpeeds();
             startNanoTimes.forEach((target, startNanoTime) -> {
-                if (!node.tasks().hasElapsed(startNanoTime, delay)) {
+                if (node.tasks().hasElapsed(startNanoTime, reportDelay)) {
+                    stragglers.reportOverdueCall(target);
+                }
+                if (!node.tasks().hasElapsed(startNanoTime, delay) && !stragglers.isSlow(target)) {
                     expectedHolders.add(target);
                 }
             });

@@ -33,6 +33,14 @@ public final class DiskProbe {
         this.disk = disk;
     }
 
+    /** Writes {@code bytes} to a temporary file, and reads them from the device. */
+    public void writeAndRead(ByteBuffer bytes) {
+        try (TemporaryFile file = store.createProbeFile()) {
+            file.appendBytes(bytes);
+            file.readContents();
+        }
+    }
+
     public void start() {
         tasks.repeatWhile("Probing the disk", () -> true, INTERVAL, this::probeDisk);
     }

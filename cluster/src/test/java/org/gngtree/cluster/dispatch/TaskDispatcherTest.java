@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.rpc.StragglerMonitor;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,7 @@ class TaskDispatcherTest {
                         scheduler,
                         () -> slotCounts,
                         _ -> false,
+                        StragglerMonitor.NONE,
                         /* allowsStealing= */ true,
                         (worker, index) -> {
                             behavior.accept(worker, index);

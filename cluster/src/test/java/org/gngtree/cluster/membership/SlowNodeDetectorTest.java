@@ -27,8 +27,24 @@ class SlowNodeDetectorTest {
         assertThat(addReportsAt(2, "a", "b", "c")).hasSize(2);
     }
 
+    @Test
+    void overdueCallsMarkANodeOfASmallClusterOnlyThroughAProbe() {
+        SpeedReport report = new SpeedReport("sender", false, Set.of("a"), Set.of());
+        assertThat(detector.addReport(report, 0, 5)).isEmpty();
+        assertThat(detector.selectProbeTarget(0)).contains("a");
+
+        detector.recordProbe("a", true, 0);
+        detector.recordProbe("b", true, 0);
+        assertThat(detector.addReport(report, 0, 5)).containsExactly("a");
+
+        detector.recordProbe("a", false, 0);
+        assertThat(detector.addReport(report, 0, 5)).containsExactly("b");
+    }
+
     private Set<String> addReportsAt(int seconds, String... stragglers) {
-        return detector.addReports(
-                Set.of(stragglers), Duration.ofSeconds(seconds).toNanos(), 24);
+        return detector.addReport(
+                new SpeedReport("sender", false, Set.of(), Set.of(stragglers)),
+                Duration.ofSeconds(seconds).toNanos(),
+                24);
     }
 }

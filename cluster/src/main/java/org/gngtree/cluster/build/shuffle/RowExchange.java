@@ -120,7 +120,7 @@ final class RowExchange {
                             })
                     .limitConcurrency(getCallLimit(workspace, kind))
                     .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
-                    .reportStragglersTo(node.catalogClient()::reportStraggler)
+                    .monitorStragglersWith(node.catalogClient().getSpeeds())
                     .streamReplies(request.partitions(), _ -> replies.flushReplies());
         }
     }

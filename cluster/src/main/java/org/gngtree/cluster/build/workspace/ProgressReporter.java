@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProgressReporter {
     private static final Duration INTERVAL = Duration.ofMillis(500);
 
+    /** A slow worker is named once the progress has been constant for this long. */
+    private static final Duration MIN_REPORTED_DELAY = Duration.ofSeconds(5);
+
     private final NodeContext node;
     private final Leadership leadership;
     private final BuildRecorder recorder;
@@ -25,6 +28,7 @@ public final class ProgressReporter {
     private BuildPhase phase = BuildPhase.SCAN;
     private long phaseStartNanoTime;
     private double fraction;
+    private long advanceNanoTime;
     private @Nullable String waitingReason;
 
     public ProgressReporter(NodeContext node, Leadership leadership, BuildRecorder recorder, Build build) {
@@ -33,6 +37,7 @@ public final class ProgressReporter {
         this.leadership = leadership;
         this.buildId = build.id();
         this.phaseSeconds = new LinkedHashMap<>(build.progress().phaseSeconds());
+        this.advanceNanoTime = node.scheduler().getNanoTime();
         this.phaseStartNanoTime = node.scheduler().getNanoTime();
         this.fraction = build.progress().fraction();
     }
@@ -47,7 +52,8 @@ public final class ProgressReporter {
             Build.Progress current = committed.advanceTo(getProgress());
             if (current.fraction() > committed.fraction()
                     || !current.phase().equals(committed.phase())
-                    || !Objects.equals(current.waitingReason(), committed.waitingReason())) {
+                    || !Objects.equals(current.waitingReason(), committed.waitingReason())
+                    || !Objects.equals(current.delayReason(), committed.delayReason())) {
                 commitProgress();
             }
         });
@@ -65,6 +71,7 @@ public final class ProgressReporter {
         double newFraction = newPhase.getProgress(phaseFraction);
         if (newFraction > fraction) {
             fraction = newFraction;
+            advanceNanoTime = node.scheduler().getNanoTime();
             waitingReason = null;
         }
     }
@@ -75,7 +82,11 @@ public final class ProgressReporter {
 
     public synchronized Build.Progress getProgress() {
         accountTime();
-        return new Build.Progress(fraction, phase.getName(), waitingReason, new LinkedHashMap<>(phaseSeconds));
+        String delayReason = node.tasks().hasElapsed(advanceNanoTime, MIN_REPORTED_DELAY)
+                ? leadership.getSpeedTracker().describeDelay().orElse(null)
+                : null;
+        return new Build.Progress(
+                fraction, phase.getName(), waitingReason, new LinkedHashMap<>(phaseSeconds), delayReason);
     }
 
     private void accountTime() {

@@ -83,7 +83,7 @@ public final class ReduceTree<A, R> {
         ReduceTotal<R> total = new ReduceTotal<>(task);
         if (childHeight == 0) {
             new Scatter<>(node.scheduler(), HedgePolicy.BUILD, replicaFunction, call)
-                    .reportStragglersTo(node.catalogClient()::reportStraggler)
+                    .monitorStragglersWith(node.catalogClient().getSpeeds())
                     .streamReplies(partitions, total::addReply);
         } else {
             Scatter<List<String>, ReduceTotal.Reply> scatter = new Scatter<>(

@@ -66,7 +66,13 @@ public final class VersionLoader {
                             .add(shard));
         }
         Map<String, Set<String>> confirmedNames = new TreeMap<>();
-        callNodes(listLiveNodes(), LOAD, name -> new LoadRequest(manifest, shardsByNode.getOrDefault(name, List.of())))
+        // A slow worker without a replica has nothing to confirm, and loads the manifest after the commit.
+        List<String> names = listLiveNodes().stream()
+                .filter(name -> !node.catalogClient().isSlow(name)
+                        || shardsByNode.containsKey(name)
+                        || manifest.replicas().contains(name))
+                .toList();
+        callNodes(names, LOAD, name -> new LoadRequest(manifest, shardsByNode.getOrDefault(name, List.of())))
                 .forEach((name, reply) -> confirmedNames.put(name, reply.names()));
         return confirmedNames;
     }

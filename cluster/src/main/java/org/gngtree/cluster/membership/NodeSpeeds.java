@@ -1,0 +1,54 @@
+package org.gngtree.cluster.membership;
+
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.gngtree.cluster.rpc.StragglerMonitor;
+
+/** Collects this node's next {@link SpeedReport}, and holds the leader's conclusions from those of all nodes. Thread-safe. */
+public final class NodeSpeeds implements StragglerMonitor {
+    private final Set<String> overdueNodes = new ConcurrentSkipListSet<>();
+    private final Set<String> stragglers = new ConcurrentSkipListSet<>();
+    private volatile boolean isSelfStarting;
+    private volatile Set<String> slowNodes = Set.of();
+    private volatile Set<String> startingNodes = Set.of();
+
+    @Override
+    public void reportOverdueCall(String node) {
+        overdueNodes.add(node);
+    }
+
+    @Override
+    public void reportLostRace(String node) {
+        stragglers.add(node);
+    }
+
+    @Override
+    public boolean isSlow(String node) {
+        return slowNodes.contains(node);
+    }
+
+    /** Returns whether queries should reach {@code node} only if no other replica can answer. */
+    public boolean isStarting(String node) {
+        return startingNodes.contains(node);
+    }
+
+    public void setSelfStarting(boolean isStarting) {
+        isSelfStarting = isStarting;
+    }
+
+    SpeedReport takeReport(String sender) {
+        return new SpeedReport(sender, isSelfStarting, drainNames(overdueNodes), drainNames(stragglers));
+    }
+
+    void applyReply(LeaderMethods.SyncReply reply) {
+        slowNodes = reply.slowNodes();
+        startingNodes = reply.startingNodes();
+    }
+
+    private static Set<String> drainNames(Set<String> names) {
+        Set<String> drained = new TreeSet<>(names);
+        names.removeAll(drained);
+        return drained;
+    }
+}

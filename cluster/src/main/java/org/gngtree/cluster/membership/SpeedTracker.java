@@ -1,0 +1,96 @@
+package org.gngtree.cluster.membership;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.gngtree.api.ApiException;
+import org.gngtree.cluster.catalog.Catalog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's view of the slow and the starting nodes. It runs the probes of its {@link SlowNodeDetector}, one at a time. Thread-safe. */
+public final class SpeedTracker {
+    private static final Logger LOG = LoggerFactory.getLogger(SpeedTracker.class);
+
+    private final NodeContext node;
+    private final SlowNodeDetector detector = new SlowNodeDetector();
+    private final Set<String> startingNodes = new TreeSet<>();
+    private boolean isProbing;
+
+    SpeedTracker(NodeContext node) {
+        this.node = node;
+    }
+
+    /** Records {@code report}, starts a probe if one is due, and returns the slow nodes. */
+    synchronized Set<String> addReport(SpeedReport report, Catalog catalog, Set<String> timedOutNodes) {
+        // A poll can end a node's timeout before its first report arrives.
+        startingNodes.addAll(timedOutNodes);
+        if (report.isStarting()) {
+            startingNodes.add(report.sender());
+        } else {
+            startingNodes.remove(report.sender());
+        }
+        startingNodes.retainAll(catalog.members().keySet());
+        long nanoTime = node.scheduler().getNanoTime();
+        Set<String> slowNodes =
+                detector.addReport(report, nanoTime, catalog.members().size() - timedOutNodes.size());
+        detector.removeNodes(
+                name -> timedOutNodes.contains(name) || !catalog.members().containsKey(name));
+        if (!isProbing) {
+            detector.selectProbeTarget(nanoTime).ifPresent(target -> startProbe(target, catalog));
+        }
+        return slowNodes;
+    }
+
+    synchronized Set<String> listStartingNodes(Set<String> timedOutNodes) {
+        Set<String> liveNodes = new TreeSet<>(startingNodes);
+        liveNodes.removeAll(timedOutNodes);
+        return liveNodes;
+    }
+
+    /** Names the worker for which most nodes have recently waited, if any. */
+    public synchronized Optional<String> describeDelay() {
+        return detector.findMostOverdueNode(_ -> true)
+                .map(name -> "waiting for " + name + ", which is slower than the other workers");
+    }
+
+    /** Two random workers take part, so that a slow one among them spoils only one probe. */
+    private void startProbe(String target, Catalog catalog) {
+        List<String> workers = new ArrayList<>(catalog.listAcceptingWorkers());
+        workers.removeIf(name -> name.equals(target) || startingNodes.contains(name) || detector.hasFailedProbe(name));
+        if (workers.size() < 2) {
+            recordProbe(target, false);
+            return;
+        }
+        Collections.shuffle(workers, new Random(node.scheduler().getRandomLong()));
+        var request = new ThroughputProbe.Request(target, workers.getLast(), detector.hasFailedProbe(target));
+        isProbing = true;
+        node.scheduler().startThread(() -> {
+            boolean isSlow = request.wasSlow();
+            try {
+                isSlow = node.peers().callNode(workers.getFirst(), ThroughputProbe.COMPARE, request);
+            } catch (ApiException error) {
+                LOG.debug("Probing {} failed: {}", target, error.getMessage());
+            } finally {
+                recordProbe(target, isSlow);
+            }
+        });
+    }
+
+    private synchronized void recordProbe(String target, boolean isSlow) {
+        if (isSlow && !detector.hasFailedProbe(target)) {
+            LOG.warn(
+                    "{} is slow: its disk or network has under 1/{} of the throughput of another worker",
+                    target,
+                    ThroughputProbe.SLOWDOWN_FACTOR);
+        } else if (!isSlow && detector.hasFailedProbe(target)) {
+            LOG.info("{} no longer counts as slow", target);
+        }
+        detector.recordProbe(target, isSlow, node.scheduler().getNanoTime());
+        isProbing = false;
+    }
+}

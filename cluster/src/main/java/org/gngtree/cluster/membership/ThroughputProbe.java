@@ -1,0 +1,86 @@
+package org.gngtree.cluster.membership;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.TrafficMeter;
+
+/**
+ * Compares the disk and the network of two workers, on a third one. Each receives one transfer, writes it, reads it and sends as many
+ * bytes back. Unlike the duration of a build's call, the result depends neither on the size of a task nor on the workers that it waits for.
+ */
+public final class ThroughputProbe {
+    static final int SLOWDOWN_FACTOR = 8;
+
+    /** Replies whether the target is slow. */
+    static final RpcMethod<Request, Boolean> COMPARE = RpcMethod.define(
+            "probe.compare", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(15), Request.class, Boolean.class);
+
+    private static final RpcMethod<ByteBuffer, ByteBuffer> TRANSFER = new RpcMethod<>(
+            "probe.transfer", RpcMethod.Purpose.REPLICATION, RpcMethod.LONG_TIMEOUT, Codec.BULK, Codec.BULK);
+    private static final RpcMethod<Boolean, Long> COUNT_BYTES = RpcMethod.define(
+            "probe.count-bytes", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(1), Boolean.class, Long.class);
+
+    /** Longer than a collector pause. */
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+    /** A worker that is avoided is idle, so it passes sooner without having recovered. */
+    private static final Duration MIN_RECOVERY_TIMEOUT = Duration.ofMillis(250);
+
+    private final NodeContext node;
+
+    public ThroughputProbe(NodeContext node) {
+        this.node = node;
+    }
+
+    /** {@code diskRoundTrip} writes its argument to the disk and reads it again, without the page cache. */
+    public void registerHandlers(Consumer<ByteBuffer> diskRoundTrip) {
+        TrafficMeter meter = node.rpc().getTrafficMeter();
+        node.rpc().registerHandler(COMPARE, this::isTargetSlow);
+        node.rpc()
+                .registerAsyncHandler(
+                        COUNT_BYTES,
+                        _ -> CompletableFuture.completedFuture(meter.getSentBytes() + meter.getReceivedBytes()));
+        node.rpc().registerHandler(TRANSFER, payload -> {
+            diskRoundTrip.accept(payload);
+            return createPayload();
+        });
+    }
+
+    private boolean isTargetSlow(Request request) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        CompletableFuture<Long> startBytes = node.peers().startCall(request.target, COUNT_BYTES, true);
+        CompletableFuture<ByteBuffer> transfer = node.peers().startCall(request.target, TRANSFER, createPayload());
+        node.peers().callNode(request.reference, TRANSFER, createPayload());
+        Duration slowDuration = node.tasks().getElapsed(startNanoTime).multipliedBy(SLOWDOWN_FACTOR);
+        Duration timeout = Collections.max(List.of(slowDuration, request.wasSlow ? MIN_RECOVERY_TIMEOUT : MIN_TIMEOUT));
+        if (node.tasks().awaitDone(transfer, timeout.minus(node.tasks().getElapsed(startNanoTime)))) {
+            return false;
+        }
+        // A healthy worker with many callers delays the probe too, but transfers their bytes meanwhile.
+        long otherBytes = countBytesSince(request.target, startBytes);
+        return otherBytes / (2.0 * node.settings().transferBytes()) * slowDuration.toNanos() < timeout.toNanos();
+    }
+
+    /** Returns 0 if {@code target} does not reply. */
+    private long countBytesSince(String target, CompletableFuture<Long> startBytes) {
+        CompletableFuture<Long> difference = node.peers()
+                .startCall(target, COUNT_BYTES, true)
+                .thenCombine(startBytes, (endCount, startCount) -> endCount - startCount)
+                .exceptionally(_ -> 0L);
+        node.tasks().awaitDone(difference, COUNT_BYTES.timeout());
+        return difference.getNow(0L);
+    }
+
+    private ByteBuffer createPayload() {
+        return Codec.allocateBulk(node.settings().transferBytes());
+    }
+
+    /** {@code wasSlow} is the previous result for {@code target}. */
+    record Request(String target, String reference, boolean wasSlow) {}
+}

@@ -1,0 +1,93 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.runtime.Machine;
+import org.gngtree.simulation.runtime.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One worker sends its heartbeats, but its disk or its link is hundreds of times slower than those of the others. */
+class SlowWorkerTest {
+    private static final String SLOW_WORKER = "worker-1";
+    private static final int DISK_SLOWDOWN = 2000;
+
+    @ParameterizedTest
+    @CsvSource({"4, true", "6, true", "6, false", "12, true"})
+    void rebuildTakesAtMostTenSecondsLongerThanWithoutTheWorker(int workerCount, boolean isDiskSlow) {
+        RowFileScenario scenario = new RowFileScenario(2, workerCount);
+        SimulatedCluster cluster = scenario.scripted.cluster;
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            if (isDiskSlow) {
+                cluster.getNode(SLOW_WORKER).getMachine().setDiskSlowdown(DISK_SLOWDOWN);
+            } else {
+                cluster.getNetwork()
+                        .addDegradation(new SimulatedNetwork.Degradation(Set.of(SLOW_WORKER), 0, 2_000_000_000));
+            }
+            double slowSeconds = runBuild(scenario).elapsedSeconds();
+            cluster.getNode(SLOW_WORKER).getMachine().killProcess();
+            scenario.scripted.client.sleep(Duration.ofSeconds(10));
+
+            assertThat(slowSeconds).isLessThan(runBuild(scenario).elapsedSeconds() + 10);
+        });
+    }
+
+    @Test
+    void workerIsAvoidedUntilItsDiskRecovers() {
+        RowFileScenario scenario = new RowFileScenario();
+        Machine machine = scenario.scripted.cluster.getNode(SLOW_WORKER).getMachine();
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            machine.setDiskSlowdown(DISK_SLOWDOWN);
+            runBuild(scenario);
+            scenario.scripted.client.sleep(Duration.ofMinutes(3));
+            runBuild(scenario);
+            assertThat(listIndexHolders(scenario)).doesNotContain(SLOW_WORKER);
+
+            machine.setDiskSlowdown(1);
+            scenario.scripted.client.sleep(Duration.ofSeconds(10));
+            runBuild(scenario);
+            assertThat(listIndexHolders(scenario)).contains(SLOW_WORKER);
+        });
+    }
+
+    @Test
+    void buildNamesASlowWorkerThatMustStoreReplicas() {
+        RowFileScenario scenario = new RowFileScenario(2, 3);
+        ScriptedCluster scripted = scenario.scripted;
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            scripted.cluster.getNode(SLOW_WORKER).getMachine().setDiskSlowdown(DISK_SLOWDOWN);
+            long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
+            BuildStatus status;
+            do {
+                scripted.client.sleep(Duration.ofMillis(200));
+                status = scripted.client.callWithRetries("poll", api -> api.getBuild(buildId));
+            } while (status.waitingReason() == null && !status.state().isFinal());
+
+            assertThat(status.waitingReason()).contains(SLOW_WORKER, "slower");
+            assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        });
+    }
+
+    private static BuildStatus runBuild(RowFileScenario scenario) {
+        BuildStatus status =
+                scenario.scripted.builds.awaitBuild(scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER));
+        assertThat(status.state()).isEqualTo(BuildState.COMMITTED);
+        return status;
+    }
+
+    private static List<String> listIndexHolders(RowFileScenario scenario) {
+        return IntStream.range(0, scenario.getVersion().shardCount())
+                .boxed()
+                .flatMap(index -> scenario.getIndexBlob(index).replicas().stream())
+                .toList();
+    }
+}
