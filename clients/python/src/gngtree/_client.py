@@ -94,6 +94,10 @@ class Client:
         """Returns a handle for the files that a restore or a forced recovery has dropped from the catalog."""
         return Orphans(self._caller)
 
+    def finalize_upgrade(self) -> int:
+        """Raises the feature level once all nodes run the new release, and returns it. This cannot be undone."""
+        return int(self._caller.execute_request(create_write("POST", "/cluster/finalize-upgrade"))["feature_level"])
+
     def get_build(self, build_id: int) -> Build:
         return parse_build(self._caller.execute_request(Request("GET", f"/builds/{build_id:d}")))
 

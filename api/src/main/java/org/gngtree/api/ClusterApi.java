@@ -7,4 +7,5 @@ package org.gngtree.api;
  * write is unknown; repeating the call, with the same idempotency key where it takes one, applies it once. A write
  * that was refused with a status below 500 never takes effect.
  */
-public interface ClusterApi extends ImportApi, DatasetApi, BuildApi, ScheduleApi, QueryApi, MemberApi, OrphanApi {}
+public interface ClusterApi
+        extends ImportApi, DatasetApi, BuildApi, ScheduleApi, QueryApi, MemberApi, OrphanApi, UpgradeApi {}

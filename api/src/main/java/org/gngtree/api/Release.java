@@ -12,11 +12,6 @@ public final class Release {
 
     private Release() {}
 
-    /** Returns whether a node of release {@code number} may join this one, which requires equal major and minor numbers. */
-    public static boolean isCompatibleWith(String number) {
-        return number.startsWith(NUMBER.substring(0, NUMBER.lastIndexOf('.') + 1));
-    }
-
     private static String readNumber() {
         try (InputStream input = Objects.requireNonNull(Release.class.getResourceAsStream("release.txt"))) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8).strip();

@@ -7,13 +7,15 @@ import org.gngtree.cli.console.Console;
 import org.gngtree.cli.loopback.ClusterShape;
 import org.gngtree.cli.loopback.LoopbackCluster;
 import org.gngtree.cli.loopback.LoopbackStatus;
+import org.gngtree.client.GngTreeClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "cluster",
-        description = "Run a cluster on this machine, one process per node.",
+        description = "Run a cluster on this machine, one process per node, or finalize the upgrade of any cluster.",
         synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommands {
     static final int DEFAULT_TIMEOUT_SECONDS = 180;
@@ -85,6 +87,23 @@ final class ClusterCommands {
         try (LoopbackCluster cluster = LoopbackCluster.open(directory)) {
             cluster.stopNodes();
             printStatus(cluster.getStatus());
+        }
+    }
+
+    @Command(name = "upgrade-status", description = "Show the feature level, and the levels that each node supports.")
+    void showUpgradeStatus(@Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.getUpgradeStatus());
+        }
+    }
+
+    @Command(
+            name = "finalize-upgrade",
+            description =
+                    "Raise the feature level once all nodes run the new release. The previous one then cannot return.")
+    void finalizeUpgrade(@Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.finalizeUpgrade(null));
         }
     }
 

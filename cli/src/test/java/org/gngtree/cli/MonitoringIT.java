@@ -135,6 +135,8 @@ class MonitoringIT {
                     "listDatasets",
                     "listBuilds",
                     "listSchedules",
+                    "getUpgradeStatus",
+                    "finalizeUpgrade",
                     "getNodeStatus",
                     "getClusterStatus",
                     "getQueryStatistics",

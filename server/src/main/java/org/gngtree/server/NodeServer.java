@@ -135,6 +135,7 @@ public final class NodeServer {
                         new ClusterIdentity(configuration.clusterId())),
                 node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory, tls)) : null);
         transport.setRegistrationCheck(clusterNode::isRegisteredAt);
+        transport.setUsableLevels(clusterNode::getUsableFeatureLevels);
         if (tls != null) {
             trackGenerations(tls.getReplacedKeys(), clusterNode);
         }

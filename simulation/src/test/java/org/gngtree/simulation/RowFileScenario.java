@@ -99,7 +99,8 @@ final class RowFileScenario {
         }
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
         cluster.rewriteLog(command -> command instanceof BuildCommands.StartBuild start
-                ? new BuildCommands.StartBuild(start.buildId(), start.subtreeRowLimit(), start.contentHash(), null)
+                ? new BuildCommands.StartBuild(
+                        start.buildId(), start.subtreeRowLimit(), start.contentHash(), null, null)
                 : command);
         cluster.getNodes().forEach(cluster::startNode);
         assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);

@@ -158,7 +158,11 @@ public final class BuildQueue {
                 specification.rowCount(),
                 catalog.requireDataset(specification.dataset()).dimension());
         leadership.commitCommand(new BuildCommands.StartBuild(
-                build.id(), limit, catalog.computeContentHash(build.id(), limit), RowFileFormat.WITH_IDS));
+                build.id(),
+                limit,
+                catalog.computeContentHash(build.id(), limit),
+                RowFileFormat.WITH_IDS,
+                catalog.resolveFeatureLevel()));
         return true;
     }
 

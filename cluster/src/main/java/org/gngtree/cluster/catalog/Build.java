@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param contentHash see {@link BuildKey}; null while queued
  * @param rowFileFormat fixed when the build starts, so that a rewritten row file has the original's bytes; null while
  *     queued, and for a build that a release before 0.4.0 started
+ * @param featureLevel the active level when the build started. It selects the formats of all its files and task outputs, also
+ *     after an upgrade is finalized, so that a repeated task writes the same bytes. Null while queued, and up to catalog format 5
  * @param checkpoint the newest stored upper tree
  * @param version set by the entry that publishes the tree; the build is reported as committed once nodes serve it
  */
@@ -31,6 +33,7 @@ public record Build(
         long subtreeRowLimit,
         @Nullable Long contentHash,
         @Nullable RowFileFormat rowFileFormat,
+        @Nullable Integer featureLevel,
         Progress progress,
         @Nullable Checkpoint checkpoint,
         @Nullable Version version,
@@ -48,9 +51,19 @@ public record Build(
         return Objects.requireNonNullElse(rowFileFormat, RowFileFormat.WITHOUT_IDS);
     }
 
-    Build withStart(long limit, @Nullable Long hash, @Nullable RowFileFormat format) {
+    Build withStart(long limit, @Nullable Long hash, @Nullable RowFileFormat format, @Nullable Integer level) {
         return new Build(
-                id, specification, BuildState.RUNNING, limit, hash, format, progress, checkpoint, version, outcome);
+                id,
+                specification,
+                BuildState.RUNNING,
+                limit,
+                hash,
+                format,
+                level,
+                progress,
+                checkpoint,
+                version,
+                outcome);
     }
 
     Build withProgress(Progress newProgress) {
@@ -61,6 +74,7 @@ public record Build(
                 subtreeRowLimit,
                 contentHash,
                 rowFileFormat,
+                featureLevel,
                 newProgress,
                 checkpoint,
                 version,
@@ -75,6 +89,7 @@ public record Build(
                 subtreeRowLimit,
                 contentHash,
                 rowFileFormat,
+                featureLevel,
                 progress,
                 newCheckpoint,
                 version,
@@ -89,6 +104,7 @@ public record Build(
                 subtreeRowLimit,
                 contentHash,
                 rowFileFormat,
+                featureLevel,
                 progress,
                 checkpoint,
                 newVersion,
@@ -108,6 +124,7 @@ public record Build(
                 subtreeRowLimit,
                 contentHash,
                 rowFileFormat,
+                featureLevel,
                 finalProgress,
                 null,
                 version,

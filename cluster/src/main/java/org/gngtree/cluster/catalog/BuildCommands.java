@@ -103,22 +103,25 @@ public final class BuildCommands {
                     submitEpochMillis);
             Build.Progress progress = new Build.Progress(0, BuildPhase.QUEUED.getName(), null, Map.of());
             long id = editor.allocateId();
-            editor.putBuild(new Build(id, specification, BuildState.QUEUED, 0, null, null, progress, null, null, null));
+            editor.putBuild(
+                    new Build(id, specification, BuildState.QUEUED, 0, null, null, null, progress, null, null, null));
             return id;
         }
     }
 
-    /** Starts a queued build. A later leader keeps the first {@code subtreeRowLimit}. */
+    /** Starts a queued build. A later leader keeps the first values. */
     public record StartBuild(
             long buildId,
             long subtreeRowLimit,
             @Nullable Long contentHash,
-            @Nullable RowFileFormat rowFileFormat) implements Command {
+            @Nullable RowFileFormat rowFileFormat,
+            @Nullable Integer featureLevel)
+            implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Build build = requireActiveBuild(editor, buildId);
             if (build.state() == BuildState.QUEUED) {
-                editor.putBuild(build.withStart(subtreeRowLimit, contentHash, rowFileFormat));
+                editor.putBuild(build.withStart(subtreeRowLimit, contentHash, rowFileFormat, featureLevel));
             }
             return 0;
         }

@@ -13,6 +13,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.kernel.Hashes;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.pcollections.TreePMap;
  * @param historyHash a hash of all applied commands, which exposes a replica from before a forced recovery
  * @param leaderStarts the first position of each of the last {@link #MAX_LEADER_COUNT} leaders
  * @param lastId the highest id given to an import or a build; ids are never reused
+ * @param featureLevel the active level, which every member supports; null before the first registration, and up to format 5
  * @param blobs the files of open imports, datasets and retained versions, by name
  * @param idempotentResults the result of each request that had an idempotency key or was refused
  * @param tombstones the deleted datasets, by name
@@ -40,6 +42,7 @@ public record Catalog(
         long historyHash,
         List<HistoryPosition> leaderStarts,
         long lastId,
+        @Nullable Integer featureLevel,
         SortedMap<String, Member> members,
         SortedMap<String, Dataset> datasets,
         SortedMap<Long, Import> imports,
@@ -62,6 +65,7 @@ public record Catalog(
             0,
             List.of(),
             0,
+            null,
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
@@ -142,6 +146,10 @@ public record Catalog(
         }
         int acceptingCount = blobs.isEmpty() ? 0 : listAcceptingWorkers().size();
         return Math.clamp(Math.max(configuredWorkerCount, acceptingCount), 1, MAX_REPLICA_COUNT);
+    }
+
+    public int resolveFeatureLevel() {
+        return Objects.requireNonNullElse(featureLevel, FeatureLevels.INITIAL_LEVEL);
     }
 
     /** Returns the workers that are not draining, in name order. */

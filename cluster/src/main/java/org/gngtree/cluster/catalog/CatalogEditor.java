@@ -15,6 +15,7 @@ import org.pcollections.TreePMap;
 public final class CatalogEditor {
     private final Catalog base;
     private long lastId;
+    private @Nullable Integer featureLevel;
     private TreePMap<String, Member> members;
     private TreePMap<String, Dataset> datasets;
     private TreePMap<Long, Import> imports;
@@ -34,6 +35,7 @@ public final class CatalogEditor {
         // Commands that a forced recovery has lost may have used further ids, whose files still exist.
         lastId = Math.max(base.lastId(), term - term % ReplicatedLog.TERMS_PER_EPOCH);
         members = TreePMap.fromSortedMap(base.members());
+        featureLevel = base.featureLevel();
         datasets = TreePMap.fromSortedMap(base.datasets());
         imports = TreePMap.fromSortedMap(base.imports());
         builds = TreePMap.fromSortedMap(base.builds());
@@ -58,6 +60,7 @@ public final class CatalogEditor {
                 historyHash,
                 listLeaderStarts(leaderId),
                 lastId,
+                featureLevel,
                 members,
                 datasets,
                 imports,
@@ -83,6 +86,10 @@ public final class CatalogEditor {
         if (unrecordedChange != null && unrecordedChange <= revision) {
             unrecordedChange = null;
         }
+    }
+
+    void setFeatureLevel(int level) {
+        featureLevel = level;
     }
 
     void setMinReplicaCount(int count) {

@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.Set;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.rpc.Codec;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.util.ByteArrayBuilder;
@@ -21,28 +24,20 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 /**
  * The stored form of log entries and snapshots: one format version byte, then zlib-compressed CBOR. Every node
  * receives every entry from the leader, which makes compression worthwhile.
+ *
+ * <p>An unknown field or command is an error, since a node that ignored it would diverge unnoticed. A record therefore lists the
+ * fields that a release has stored and that it no longer has in {@code @JsonIgnoreProperties}, and a released command keeps its class.
  */
 final class CatalogFormat {
     private static final int VERSION_INPUT_FILES = 2;
 
-    /** Adds commands and optional fields only, so a value of version 2 decodes with those fields null. */
-    private static final int VERSION_CONTENT_CHECKSUMS = 3;
-
-    /** Adds commands and optional fields in the same way, such as the check of a changed file at an import's commit. */
-    private static final int VERSION_CHANGED_FILES = 4;
-
-    /** Adds commands and optional fields in the same way, such as the record of a refused request. */
     private static final int VERSION_REFUSED_REQUESTS = 5;
 
-    /** The format of release 0.5.0. */
-    private static final int VERSION_FEATURE_LEVELS = 6;
+    /** The version that is written from each feature level on. */
+    private static final NavigableMap<Integer, Integer> VERSIONS_BY_LEVEL =
+            new TreeMap<>(Map.of(FeatureLevels.INITIAL_LEVEL, 6));
 
-    private static final Set<Integer> READABLE_VERSIONS = Set.of(
-            VERSION_INPUT_FILES,
-            VERSION_CONTENT_CHECKSUMS,
-            VERSION_CHANGED_FILES,
-            VERSION_REFUSED_REQUESTS,
-            VERSION_FEATURE_LEVELS);
+    private static final int LATEST_VERSION = VERSIONS_BY_LEVEL.lastEntry().getValue();
 
     /**
      * A file's name occurs three times and a worker's once per replica, and a coordinator holds both the state machine's catalog
@@ -57,9 +52,13 @@ final class CatalogFormat {
 
     private CatalogFormat() {}
 
-    static byte[] encodeValue(Object value) {
+    static byte[] encodeSnapshot(Catalog catalog) {
+        return encodeValue(catalog, catalog.resolveFeatureLevel());
+    }
+
+    static byte[] encodeValue(Object value, int featureLevel) {
         ByteArrayBuilder bytes = new ByteArrayBuilder();
-        bytes.write(VERSION_FEATURE_LEVELS);
+        bytes.write(VERSIONS_BY_LEVEL.floorEntry(featureLevel).getValue());
         try (OutputStream output = new DeflaterOutputStream(bytes)) {
             Codec.CBOR.writeValue(output, value);
         } catch (IOException error) {
@@ -74,9 +73,9 @@ final class CatalogFormat {
     }
 
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        if (!READABLE_VERSIONS.contains((int) bytes[0])) {
+        if (bytes[0] < VERSION_INPUT_FILES || bytes[0] > LATEST_VERSION) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]
-                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_FEATURE_LEVELS
+                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + LATEST_VERSION
                     + "; run the release that wrote it");
         }
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {

@@ -102,7 +102,7 @@ public final class CatalogLog {
         Catalog captured = catalog;
         byte[] cachedBytes = snapshot != null && snapshot.revision == captured.revision() ? snapshot.bytes : null;
         return () -> {
-            byte[] bytes = cachedBytes != null ? cachedBytes : CatalogFormat.encodeValue(captured);
+            byte[] bytes = cachedBytes != null ? cachedBytes : CatalogFormat.encodeSnapshot(captured);
             cacheSnapshot(captured, bytes);
             return bytes;
         };
@@ -156,7 +156,7 @@ public final class CatalogLog {
             return Tasks.runWithPermit(encodingPermit, () -> {
                 Catalog source = catalog;
                 if (source != null) {
-                    bytes = encoderRunner.apply(() -> CatalogFormat.encodeValue(source));
+                    bytes = encoderRunner.apply(() -> CatalogFormat.encodeSnapshot(source));
                     catalog = null;
                 }
                 return Objects.requireNonNull(bytes);

@@ -41,6 +41,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(ReplaceShard.class),
     @JsonSubTypes.Type(ReplaceShards.class),
     @JsonSubTypes.Type(PartialChunks.SetPartialChunk.class),
+    @JsonSubTypes.Type(FinalizeUpgrade.class),
     @JsonSubTypes.Type(AgeHistory.class),
     @JsonSubTypes.Type(BeginEpoch.class),
     @JsonSubTypes.Type(RecordCommit.class),

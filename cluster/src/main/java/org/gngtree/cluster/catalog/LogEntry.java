@@ -3,6 +3,8 @@ package org.gngtree.cluster.catalog;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param leaderId see {@link HistoryPosition}; absent in format 2
  */
 public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command command) {
+    /** Encodes this entry at the highest feature level of this program. */
     public byte[] toBytes() {
-        return CatalogFormat.encodeValue(this);
+        return toBytes(FeatureLevels.SUPPORTED.max());
+    }
+
+    /** Encodes this entry so that every program with {@code featureLevel} can apply it, or throws. */
+    public byte[] toBytes(int featureLevel) {
+        int requiredLevel = RequiredLevels.findRequiredLevel(command);
+        if (requiredLevel > featureLevel) {
+            throw new ApiException(
+                    ErrorCode.INTERNAL,
+                    "the command needs feature level " + requiredLevel + ", but the cluster has feature level "
+                            + featureLevel + "; run 'gngtree cluster finalize-upgrade' first");
+        }
+        return CatalogFormat.encodeValue(this, featureLevel);
     }
 
     public static LogEntry fromBytes(byte[] bytes) {

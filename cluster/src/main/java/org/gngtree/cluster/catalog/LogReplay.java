@@ -87,6 +87,7 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 catalog.historyHash(),
                 catalog.leaderStarts(),
                 catalog.lastId(),
+                catalog.featureLevel(),
                 catalog.members(),
                 TreePMap.empty(),
                 TreePMap.empty(),

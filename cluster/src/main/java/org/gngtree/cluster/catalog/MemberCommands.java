@@ -5,26 +5,44 @@ import java.util.Objects;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that change nodes and replica placement. */
 public final class MemberCommands {
     private MemberCommands() {}
 
-    /** Adds nodes or updates their descriptions. */
+    /** Adds nodes or updates their descriptions. It skips a node that does not support the feature level. */
     public record RegisterNodes(List<Registration> registrations) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
+            int level = selectFeatureLevel(editor.getBase());
+            editor.setFeatureLevel(level);
             for (Registration registration : registrations) {
+                if (!registration.resolveFeatureLevels().containsLevel(level)) {
+                    continue;
+                }
                 Member previous =
                         editor.getBase().members().get(registration.descriptor().name());
                 editor.putMember(new Member(
                         registration.descriptor(),
                         registration.taskSlotCount(),
                         registration.maxSubtreeBytes(),
-                        previous != null && previous.draining()));
+                        previous != null && previous.draining(),
+                        registration.featureLevels()));
             }
             return 0;
+        }
+
+        /** A new cluster starts at the highest level that its first nodes support. */
+        private int selectFeatureLevel(Catalog base) {
+            return base.featureLevel() == null && base.members().isEmpty()
+                    ? registrations.stream()
+                            .mapToInt(registration ->
+                                    registration.resolveFeatureLevels().max())
+                            .min()
+                            .orElse(FeatureLevels.INITIAL_LEVEL)
+                    : base.resolveFeatureLevel();
         }
     }
 
@@ -68,8 +86,7 @@ public final class MemberCommands {
             if (draining) {
                 checkRemainingWorkers(editor.getBase());
             }
-            editor.putMember(
-                    new Member(member.descriptor(), member.taskSlotCount(), member.maxSubtreeBytes(), draining));
+            editor.putMember(member.withDraining(draining));
             return 0;
         }
 

@@ -8,6 +8,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Registration;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.Tasks;
 
 /** Registers this node, sends its heartbeats, and answers the {@link HeartbeatPoller} of the leader. */
@@ -16,12 +17,14 @@ public final class HeartbeatSender {
     private static final Duration MAX_STALL = Duration.ofMinutes(2);
 
     private final NodeContext node;
+    private final FeatureLevels featureLevels;
     private final Supplier<Optional<Heartbeat>> heartbeats;
     private volatile long deliveryNanoTime;
 
     /** {@code heartbeats} must not block. While it returns nothing, the leader treats this node as down. */
-    public HeartbeatSender(NodeContext node, Supplier<Optional<Heartbeat>> heartbeats) {
+    public HeartbeatSender(NodeContext node, FeatureLevels featureLevels, Supplier<Optional<Heartbeat>> heartbeats) {
         this.node = node;
+        this.featureLevels = featureLevels;
         this.heartbeats = heartbeats;
     }
 
@@ -48,7 +51,7 @@ public final class HeartbeatSender {
         deliveryNanoTime = node.scheduler().getNanoTime();
         node.catalogClient()
                 .registerNode(new Registration(
-                        node.self(), node.getTaskSlotCount(), node.settings().maxSubtreeBytes()));
+                        node.self(), node.getTaskSlotCount(), node.settings().maxSubtreeBytes(), featureLevels));
     }
 
     private Heartbeat answerPoll(String leaderAddress) {

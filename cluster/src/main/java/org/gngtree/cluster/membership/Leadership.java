@@ -135,7 +135,8 @@ public final class Leadership {
     /** Like {@link #appendCommand}, but also while the history is unconfirmed. */
     private CommandResult appendEntry(Command command) {
         checkHistoryIntact();
-        byte[] reply = awaitLog(log.appendCommand(new LogEntry(term, leaderId, command).toBytes()));
+        byte[] reply = awaitLog(log.appendCommand(
+                new LogEntry(term, leaderId, command).toBytes(getCatalog().resolveFeatureLevel())));
         CommandResult result = CommandResult.CODEC.decoder().apply(reply);
         if (result.errorCode() == ErrorCode.UNAVAILABLE) {
             throw new ApiException(ErrorCode.UNAVAILABLE, result.errorMessage());
@@ -192,8 +193,11 @@ public final class Leadership {
     public HistoryPosition registerNode(Registration registration) {
         if (!registration.isRecordedIn(getCatalog())) {
             checkNotRemoved(registration.descriptor());
+            checkFeatureLevel(registration);
             pendingRegistrations.put(registration.descriptor().name(), registration);
-            registrationCommit.runUntil(() -> registration.isRecordedIn(getCatalog()));
+            registrationCommit.runUntil(
+                    () -> registration.isRecordedIn(getCatalog()) || !registration.supportsCatalog(getCatalog()));
+            checkFeatureLevel(registration);
         }
         return getCatalog().findPosition();
     }
@@ -287,6 +291,20 @@ public final class Leadership {
     private void checkNotRemoved(NodeDescriptor descriptor) {
         if (descriptor.role() == NodeRole.COORDINATOR && log.isRemoved(descriptor.name())) {
             throw new ApiException(ErrorCode.UNAVAILABLE, descriptor.name() + " has been removed from the cluster");
+        }
+    }
+
+    /** The error code tells {@link CatalogClient} that its process must end. */
+    private void checkFeatureLevel(Registration registration) {
+        Catalog catalog = getCatalog();
+        if (!registration.supportsCatalog(catalog)) {
+            throw new ApiException(
+                    ErrorCode.FORBIDDEN,
+                    "%s supports %s, but the cluster has feature level %d; install a release that supports it"
+                            .formatted(
+                                    registration.descriptor().name(),
+                                    registration.resolveFeatureLevels().describeRange(),
+                                    catalog.resolveFeatureLevel()));
         }
     }
 

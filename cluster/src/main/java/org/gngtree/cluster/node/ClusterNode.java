@@ -8,6 +8,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.label.LabelStore;
@@ -56,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterNode {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 
+    private final FeatureLevels featureLevels;
     private final NodeContext node;
     private final BlobStore store;
     private final DiskProbe diskProbe;
@@ -77,6 +79,17 @@ public final class ClusterNode {
     /** Creates a node. {@code log} is given for a coordinator and null for a worker. */
     public ClusterNode(
             NodeDescriptor self, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
+        this(self, settings, runtime, log, FeatureLevels.SUPPORTED);
+    }
+
+    /** Creates a node that registers {@code featureLevels} as those of its program. */
+    public ClusterNode(
+            NodeDescriptor self,
+            ClusterSettings settings,
+            NodeRuntime runtime,
+            @Nullable ReplicatedLog log,
+            FeatureLevels featureLevels) {
+        this.featureLevels = featureLevels;
         node = NodeContext.create(self, settings, runtime);
         MonitoredDisk disk = new MonitoredDisk(runtime.disk());
         store = new BlobStore(self.name(), disk, runtime.scheduler(), settings.maxSubtreeBytes());
@@ -123,6 +136,7 @@ public final class ClusterNode {
                         versionLoader,
                         new TreeBrowser(node, catalogReader, manifests, shards)),
                 new NodeBuildApi(node, profiler),
+                new NodeUpgradeApi(node),
                 new NodeScheduleApi(node),
                 orphanService,
                 new NodeMemberApi(node, new QueryStatisticsCollector(node, queryCounters), coordinator));
@@ -144,7 +158,9 @@ public final class ClusterNode {
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);
             // A worker with a hung or unreadable disk counts as down: builds avoid it, and its replicas are recreated.
             new HeartbeatSender(
-                            node, () -> diskProbe.isUnusable() ? Optional.empty() : Optional.of(reconciler.getReport()))
+                            node,
+                            featureLevels,
+                            () -> diskProbe.isUnusable() ? Optional.empty() : Optional.of(reconciler.getReport()))
                     .start();
             new CatalogGossip(node).start();
             quorumRead.start();
@@ -184,6 +200,11 @@ public final class ClusterNode {
     /** Returns a future that completes, with the reason, if this process must end because a replacement has its name. */
     public CompletableFuture<String> getReplacementNotice() {
         return node.catalogClient().getReplacementNotice();
+    }
+
+    /** Returns the supported feature levels that are not below the active one, as far as this node knows it. */
+    public FeatureLevels getUsableFeatureLevels() {
+        return featureLevels.dropLevelsBelow(node.getCatalog().resolveFeatureLevel());
     }
 
     public ClusterApi getApi() {

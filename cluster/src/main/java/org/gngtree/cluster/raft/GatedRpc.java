@@ -28,6 +28,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.gngtree.api.Release;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.raft.RatisOptions.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,7 @@ final class GatedRpc implements RaftServerRpc {
 
     /** Called after the request is composed, so that an outdated stamp covers only what a poll has reported. */
     RaftRpcRequestProto stampHeader(RaftRpcRequestProto header) {
-        return new SenderStamp(Release.NUMBER, generations.getClaims()).addToHeader(header);
+        return new SenderStamp(Release.NUMBER, FeatureLevels.SUPPORTED, generations.getClaims()).addToHeader(header);
     }
 
     /** Connects to a member that has restarted or become reachable, possibly at a new address. */

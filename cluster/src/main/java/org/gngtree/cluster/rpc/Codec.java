@@ -1,10 +1,13 @@
 package org.gngtree.cluster.rpc;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Function;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
@@ -12,7 +15,13 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  * message reserves that byte in advance and is therefore never copied.
  */
 public record Codec<T>(Function<T, byte[]> encoder, Function<byte[], T> decoder) {
-    public static final CBORMapper CBOR = new CBORMapper();
+    /** Refuses unknown fields and omits null ones, so another release can decode a message as long as its new fields are null. */
+    public static final CBORMapper CBOR = CBORMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .changeDefaultPropertyInclusion(
+                    _ -> JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+            .build();
 
     /** The codec of buffers from {@link #allocateBulk}. */
     public static final Codec<ByteBuffer> BULK = new Codec<>(ByteBuffer::array, Codec::wrapBulk);

@@ -13,6 +13,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.Transport;
 
 /**
@@ -80,6 +82,11 @@ public final class NettyTransport implements Transport, Closeable {
     public void startListening(Handler handler) {
         dispatcher.setHandler(handler);
         acceptor.startAccepting();
+    }
+
+    /** Admits only peers that share one of {@code levels}, which must not block. */
+    public void setUsableLevels(Supplier<FeatureLevels> levels) {
+        admission.setUsableLevels(levels);
     }
 
     /** Admits a caller that the configuration lacks if {@code check}, which must not block, accepts its name and address. */

@@ -9,15 +9,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.api.Release;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Admits the peers of this cluster that run a compatible {@link Release}, and records their releases. Thread-safe.
+ * Admits the peers of this cluster that share a feature level with this node, and records their releases. Thread-safe.
  *
  * <p>Of two nodes of one cluster, the one with the later configuration lists the other. If neither does, the caller may belong
  * to a restored copy, which has the cluster's id, keys and catalog. See journal/K143-test-restore.md.
@@ -33,6 +35,9 @@ final class PeerAdmission {
             "(?:protocol 1|release (?<release>[\\w.-]+)), cluster (?<cluster>[\\w-]+)(?:, node (?<node>[\\w-]+))?"
                     + "(?:, receiver (?<receiver>[\\w/-]+))?(?:, generation (?<generation>\\d{1,18}))?");
 
+    /** The last field of an identity. Releases before 0.5.0 have no feature level. */
+    private static final Pattern LEVELS = Pattern.compile(", levels (?<min>\\d{1,9})-(?<max>\\d{1,9})");
+
     private static final String UNNUMBERED_RELEASE = "0.2.0 or older";
     private static final Duration LOG_INTERVAL = Duration.ofMinutes(10);
     private static final int MAX_WARNINGS_PER_INTERVAL = 2000;
@@ -42,6 +47,7 @@ final class PeerAdmission {
     private final CompletableFuture<String> replacementNotice = new CompletableFuture<>();
     private final Set<String> loggedWarnings = new HashSet<>();
     private volatile BiPredicate<String, String> isRegistered = (_, _) -> false;
+    private volatile Supplier<FeatureLevels> usableLevels = () -> FeatureLevels.SUPPORTED;
     private long intervalStartNanoTime = System.nanoTime();
 
     PeerAdmission(TransportOptions options) {
@@ -51,6 +57,15 @@ final class PeerAdmission {
 
     /** Returns the name of this node's {@link Frame.Type#HELLO} frames. */
     String getIdentity() {
+        return describeSelf() + describeLevels();
+    }
+
+    private String describeLevels() {
+        FeatureLevels levels = usableLevels.get();
+        return ", levels " + levels.min() + "-" + levels.max();
+    }
+
+    private String describeSelf() {
         String name = options.nodeNamesByAddress().get(options.address());
         return "release %s, cluster %s%s"
                 .formatted(Release.NUMBER, options.clusterId(), name == null ? "" : ", node " + name);
@@ -61,8 +76,13 @@ final class PeerAdmission {
         String name = options.nodeNamesByAddress().get(options.address());
         return name == null
                 ? getIdentity()
-                : "%s, receiver %s, generation %s"
-                        .formatted(getIdentity(), describeConfiguredNode(address), getGeneration(name));
+                : "%s, receiver %s, generation %s%s"
+                        .formatted(
+                                describeSelf(), describeConfiguredNode(address), getGeneration(name), describeLevels());
+    }
+
+    void setUsableLevels(Supplier<FeatureLevels> levels) {
+        usableLevels = levels;
     }
 
     void setRegistrationCheck(BiPredicate<String, String> check) {
@@ -90,13 +110,26 @@ final class PeerAdmission {
         }
         String release = Objects.requireNonNullElse(fields.group("release"), UNNUMBERED_RELEASE);
         releasesByAddress.put(address, release);
-        if (Release.isCompatibleWith(release)) {
+        Matcher range = LEVELS.matcher(identity);
+        FeatureLevels peerLevels = range.find()
+                ? new FeatureLevels(Integer.parseInt(range.group("min")), Integer.parseInt(range.group("max")))
+                : null;
+        FeatureLevels ownLevels = usableLevels.get();
+        if (peerLevels != null && peerLevels.overlapsRange(ownLevels)) {
             return Optional.empty();
         }
         String name = Objects.requireNonNullElse(
                 statedName, options.nodeNamesByAddress().getOrDefault(address, "the node"));
-        return Optional.of("%s at %s runs release %s, but %s runs %s; install the same release on all nodes"
-                .formatted(name, address, release, ownName, Release.NUMBER));
+        return Optional.of(
+                "%s at %s runs release %s, but %s runs %s; they can use %s and %s, so install the same release on both"
+                        .formatted(
+                                name,
+                                address,
+                                release,
+                                ownName,
+                                Release.NUMBER,
+                                peerLevels == null ? "no feature level" : peerLevels.describeRange(),
+                                ownLevels.describeRange()));
     }
 
     /**

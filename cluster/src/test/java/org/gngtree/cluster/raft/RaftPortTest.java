@@ -17,6 +17,7 @@ import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.util.ProtoUtils;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.system.NodeTrustManager;
 import org.gngtree.cluster.system.PemFiles;
 import org.gngtree.cluster.system.ReplacedKeys;
@@ -91,8 +92,10 @@ class RaftPortTest {
                     .build();
             GatedRpc rpc = GatedRpc.fromDivision(candidate.getDivision());
 
-            for (RaftRpcRequestProto oldHeader :
-                    List.of(header, new SenderStamp("0.0.1", Map.of()).addToHeader(header))) {
+            for (RaftRpcRequestProto oldHeader : List.of(
+                    header,
+                    new SenderStamp("0.4.0", null, Map.of()).addToHeader(header),
+                    new SenderStamp("9.0.0", new FeatureLevels(90, 91), Map.of()).addToHeader(header))) {
                 RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
                         .setServerRequest(oldHeader)
                         .setCandidateTerm(7)

@@ -357,7 +357,7 @@ class NettyTransportTest {
         writeHeader(
                 output,
                 Frame.Type.HELLO,
-                "release %s, cluster %s".formatted(Release.NUMBER, CLUSTER_ID),
+                "release %s, cluster %s, levels 1-1".formatted(Release.NUMBER, CLUSTER_ID),
                 returnAddress.length());
         output.writeBytes(returnAddress);
         return output;

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.gngtree.api.Release;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -16,23 +17,50 @@ class PeerAdmissionTest {
             TransportOptions.createDefault(CLUSTER_ID, "c0:7401", "c0", Map.of("c0:7401", "coordinator-0"), null));
 
     @Test
-    void admitsAnotherPatchRelease() {
-        String release = Release.NUMBER + "7";
+    void admitsAnotherReleaseWithACommonFeatureLevel() {
+        String release = "9.0.0";
 
-        assertThat(admission.checkPeer("release %s, cluster %s".formatted(release, CLUSTER_ID), "w9:7401"))
+        assertThat(admission.checkPeer("release %s, cluster %s, levels 1-9".formatted(release, CLUSTER_ID), "w9:7401"))
                 .isEmpty();
         assertThat(admission.findRelease("w9:7401")).contains(release);
     }
 
     @Test
-    void refusesALaterMinorReleaseByTheNameThatItStates() {
+    void refusesAReleaseWithoutACommonFeatureLevelByTheNameThatItStates() {
         String release = Release.NUMBER.replaceFirst("\\.\\d+$", "1.0");
-        String identity = "release %s, cluster %s, node worker-9, later field".formatted(release, CLUSTER_ID);
+        String identity =
+                "release %s, cluster %s, node worker-9, levels 90-91, later field".formatted(release, CLUSTER_ID);
 
         assertThat(admission.checkPeer(identity, "w9:7401").orElseThrow())
                 .startsWith("worker-9 at w9:7401 runs release %s, but coordinator-0 runs %s"
                         .formatted(release, Release.NUMBER));
         assertThat(admission.findRelease("w9:7401")).contains(release);
+    }
+
+    @Test
+    void refusesAReleaseWithoutFeatureLevels() {
+        assertThat(admission
+                        .checkPeer("release 0.4.0, cluster " + CLUSTER_ID, "w9:7401")
+                        .orElseThrow())
+                .contains("runs release 0.4.0", "no feature level");
+    }
+
+    @Test
+    void refusesThePreviousProgramInBothDirectionsOnceTheLevelIsRaised() {
+        PeerAdmission previous = createAdmission("w9:7401", Map.of("c0:7401", "coordinator-0", "w9:7401", "worker-9"));
+        previous.setUsableLevels(() -> new FeatureLevels(1, 1));
+        admission.setUsableLevels(() -> new FeatureLevels(1, 2).dropLevelsBelow(1));
+        assertThat(admission.checkPeer(previous.getIdentity("c0:7401"), "w9:7401"))
+                .isEmpty();
+        assertThat(previous.checkPeer(admission.getIdentity(), "c0:7401")).isEmpty();
+
+        admission.setUsableLevels(() -> new FeatureLevels(1, 2).dropLevelsBelow(2));
+
+        assertThat(admission
+                        .checkPeer(previous.getIdentity("c0:7401"), "w9:7401")
+                        .orElseThrow())
+                .contains("feature level 1 and feature level 2");
+        assertThat(previous.checkPeer(admission.getIdentity(), "c0:7401")).isPresent();
     }
 
     @Test

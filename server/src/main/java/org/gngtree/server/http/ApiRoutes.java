@@ -16,6 +16,7 @@ final class ApiRoutes {
                         ScheduleRoutes.createRoutes(api),
                         QueryRoutes.createRoutes(api),
                         OrphanRoutes.createRoutes(api),
+                        UpgradeRoutes.createRoutes(api),
                         MemberRoutes.createRoutes(api))
                 .flatMap(List::stream)
                 .toList();

@@ -64,6 +64,8 @@ class ApiRoutesTest {
                     PUT /v1/datasets/d/schedule | {"cron":"0 2 * * *","build":{"seed":2}} | 200 | setSchedule["d",{"cron":"0 2 * * *","build":{"seed":2}},"key"]
                     GET /v1/datasets/d/schedule | '' | 200 | getSchedule["d"]
                     DELETE /v1/datasets/d/schedule | '' | 204 | deleteSchedule["d","key"]
+                    GET /v1/cluster/upgrade | '' | 200 | getUpgradeStatus
+                    POST /v1/cluster/finalize-upgrade | '' | 200 | finalizeUpgrade["key"]
                     GET /v1/schedules | '' | 200 | listSchedules
                     POST /v1/datasets/d/builds | {"seed":2,"leaf_size":8} | 202 | submitBuild["d",{"seed":2,"leaf_size":8},"key"]
                     POST /v1/datasets/d/builds | '' | 202 | submitBuild["d",{},"key"]

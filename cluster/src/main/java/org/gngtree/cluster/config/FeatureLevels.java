@@ -1,0 +1,32 @@
+package org.gngtree.cluster.config;
+
+/**
+ * A range of feature levels. A level fixes the catalog commands, the messages and the file formats that nodes may use, so
+ * different releases can form one cluster at a level that all of them support. See journal/feature-levels.md.
+ */
+public record FeatureLevels(int min, int max) {
+    /** The level of release 0.5.0, and of a catalog that an earlier release wrote. */
+    public static final int INITIAL_LEVEL = 1;
+
+    public static final FeatureLevels INITIAL = new FeatureLevels(INITIAL_LEVEL, INITIAL_LEVEL);
+
+    /** The levels of this program. */
+    public static final FeatureLevels SUPPORTED = INITIAL;
+
+    public boolean containsLevel(int level) {
+        return min <= level && level <= max;
+    }
+
+    public boolean overlapsRange(FeatureLevels other) {
+        return min <= other.max && other.min <= max;
+    }
+
+    /** Drops the levels below {@code activeLevel}, to which a cluster never returns. */
+    public FeatureLevels dropLevelsBelow(int activeLevel) {
+        return new FeatureLevels(Math.clamp(activeLevel, min, max), max);
+    }
+
+    public String describeRange() {
+        return min == max ? "feature level " + min : "feature levels " + min + " to " + max;
+    }
+}
