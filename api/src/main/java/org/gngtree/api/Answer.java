@@ -1,12 +1,15 @@
 package org.gngtree.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The complete result of a query, ordered by (distance, id). A box answer has no distances and is ordered by id.
  *
  * @param labels one label per id if the version has labels; empty for a row that was imported without one
+ * @param attributes for each attribute that the query names, one value per id: null, a {@link Long}, or a {@link String},
+ *     which for a date has the form YYYY-MM-DD
  * @param explain present if the query asked for it
  * @param generation see {@link DatasetStatus#generation}; absent for a local index
  */
@@ -15,12 +18,13 @@ public record Answer(
         long[] ids,
         double @Nullable [] squaredDistances,
         @Nullable List<String> labels,
+        @Nullable Map<String, List<@Nullable Object>> attributes,
         double elapsedSeconds,
         @Nullable Explanation explain,
         @Nullable Long generation) {
 
     /** Creates an answer without labels. */
     public Answer(long version, long[] ids, double @Nullable [] squaredDistances, double elapsedSeconds) {
-        this(version, ids, squaredDistances, null, elapsedSeconds, null, null);
+        this(version, ids, squaredDistances, null, null, elapsedSeconds, null, null);
     }
 }

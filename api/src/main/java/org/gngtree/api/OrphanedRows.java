@@ -1,6 +1,7 @@
 package org.gngtree.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,5 +14,6 @@ public record OrphanedRows(int rowCount, List<Row> rows) {
     public record Row(
             @Nullable Long id,
             float @Nullable [] vector,
-            @Nullable String label) {}
+            @Nullable String label,
+            @Nullable Map<String, @Nullable Object> attributes) {}
 }

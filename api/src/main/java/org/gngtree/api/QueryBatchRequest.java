@@ -5,19 +5,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queries of any types that one version answers together. The queries themselves name no version and no timeout.
+ * Queries of any types that one version answers together. The queries themselves name no version, timeout or attributes.
  *
  * @param version the exact version to search; by default the latest one
  * @param minVersion the oldest version that may answer
  * @param knownGeneration see {@link DatasetStatus#generation}; the Java client sets it
  * @param timeoutSeconds the timeout of the whole batch
+ * @param attributes the attribute columns whose values come with each hit
  */
 public record QueryBatchRequest(
         @Nullable List<QueryRequest> queries,
         @Nullable Long version,
         @Nullable Long minVersion,
         @Nullable Long knownGeneration,
-        @Nullable Double timeoutSeconds) {
+        @Nullable Double timeoutSeconds,
+        @Nullable List<String> attributes) {
     public static final int MAX_QUERY_COUNT = 256;
 
     /** The largest sum of k. It bounds the work of a batch. */
@@ -31,7 +33,7 @@ public record QueryBatchRequest(
             @Nullable Long version,
             @Nullable Long minVersion,
             @Nullable Double timeoutSeconds) {
-        this(queries, version, minVersion, null, timeoutSeconds);
+        this(queries, version, minVersion, null, timeoutSeconds, null);
     }
 
     /** Returns a batch for the latest version. */
@@ -40,6 +42,10 @@ public record QueryBatchRequest(
     }
 
     public QueryBatchRequest withKnownGeneration(@Nullable Long newKnownGeneration) {
-        return new QueryBatchRequest(queries, version, minVersion, newKnownGeneration, timeoutSeconds);
+        return new QueryBatchRequest(queries, version, minVersion, newKnownGeneration, timeoutSeconds, attributes);
+    }
+
+    public QueryBatchRequest withAttributes(@Nullable List<String> newAttributes) {
+        return new QueryBatchRequest(queries, version, minVersion, knownGeneration, timeoutSeconds, newAttributes);
     }
 }

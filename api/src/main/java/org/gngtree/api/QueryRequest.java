@@ -1,6 +1,7 @@
 package org.gngtree.api;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutSeconds the time after which the query fails and its work is cancelled; at most and by default 30
  * @param explain whether the answer includes an {@link Explanation}
  * @param plan how the query reaches the workers; a batch follows the plan of its first query
+ * @param attributes the attribute columns whose values come with each hit
  */
 public record QueryRequest(
         @Nullable String type,
@@ -34,7 +36,8 @@ public record QueryRequest(
         @Nullable Integer limit,
         @Nullable Double timeoutSeconds,
         @Nullable Boolean explain,
-        @Nullable QueryPlan plan) {
+        @Nullable QueryPlan plan,
+        @Nullable List<String> attributes) {
 
     public static QueryRequest createKnn(float[] vector, int k) {
         return create("knn", toDoubles(vector), k, null, null, null, null);
@@ -66,19 +69,23 @@ public record QueryRequest(
     }
 
     public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
-        return withOptions(newAfterId, newLimit, timeoutSeconds, explain, plan);
+        return withOptions(newAfterId, newLimit, timeoutSeconds, explain, plan, attributes);
     }
 
     public QueryRequest withTimeout(@Nullable Double newTimeoutSeconds) {
-        return withOptions(afterId, limit, newTimeoutSeconds, explain, plan);
+        return withOptions(afterId, limit, newTimeoutSeconds, explain, plan, attributes);
     }
 
     public QueryRequest withExplain() {
-        return withOptions(afterId, limit, timeoutSeconds, true, plan);
+        return withOptions(afterId, limit, timeoutSeconds, true, plan, attributes);
     }
 
     public QueryRequest withPlan(@Nullable QueryPlan newPlan) {
-        return withOptions(afterId, limit, timeoutSeconds, explain, newPlan);
+        return withOptions(afterId, limit, timeoutSeconds, explain, newPlan, attributes);
+    }
+
+    public QueryRequest withAttributes(@Nullable List<String> newAttributes) {
+        return withOptions(afterId, limit, timeoutSeconds, explain, plan, newAttributes);
     }
 
     private static QueryRequest create(
@@ -90,7 +97,22 @@ public record QueryRequest(
             double @Nullable [] lower,
             double @Nullable [] upper) {
         return new QueryRequest(
-                type, vector, k, radius, squaredRadius, lower, upper, null, null, null, null, null, null, null, null);
+                type,
+                vector,
+                k,
+                radius,
+                squaredRadius,
+                lower,
+                upper,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     private QueryRequest withVersionFields(
@@ -110,7 +132,8 @@ public record QueryRequest(
                 limit,
                 timeoutSeconds,
                 explain,
-                plan);
+                plan,
+                attributes);
     }
 
     private QueryRequest withOptions(
@@ -118,7 +141,8 @@ public record QueryRequest(
             @Nullable Integer newLimit,
             @Nullable Double newTimeoutSeconds,
             @Nullable Boolean newExplain,
-            @Nullable QueryPlan newPlan) {
+            @Nullable QueryPlan newPlan,
+            @Nullable List<String> newAttributes) {
         return new QueryRequest(
                 type,
                 vector,
@@ -134,7 +158,8 @@ public record QueryRequest(
                 newLimit,
                 newTimeoutSeconds,
                 newExplain,
-                newPlan);
+                newPlan,
+                newAttributes);
     }
 
     static double[] toDoubles(float[] values) {

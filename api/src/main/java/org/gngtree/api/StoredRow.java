@@ -1,13 +1,28 @@
 package org.gngtree.api;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.util.StdConverter;
 
-/** One row of a dataset, exactly as it was stored, with the dataset's {@link DatasetStatus#generation}. */
+/**
+ * One row of a dataset, exactly as it was stored, with the dataset's {@link DatasetStatus#generation}.
+ *
+ * @param attributes the value of every attribute column, as in {@link Answer#attributes}; absent if the dataset has none
+ */
 public record StoredRow(
         long id,
         @JsonSerialize(converter = Float64Converter.class) float[] vector,
-        long generation) {
+        long generation,
+        @Nullable Map<String, @Nullable Object> attributes) {
+    /** Creates a row without attributes. */
+    public StoredRow(long id, float[] vector, long generation) {
+        this(id, vector, generation, null);
+    }
+
+    public StoredRow withAttributes(Map<String, @Nullable Object> newAttributes) {
+        return new StoredRow(id, vector, generation, newAttributes);
+    }
 
     /**
      * Writes coordinates as float64 numbers. Most JSON readers parse float64, and rounding that to float32 can turn the shortest

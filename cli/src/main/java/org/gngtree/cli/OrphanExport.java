@@ -125,6 +125,11 @@ final class OrphanExport {
                 for (RowCursor cursor : cursors) {
                     line.setAll(ApiJson.MAPPER.<ObjectNode>valueToTree(cursor.readRow(row)));
                 }
+                // An import reads attributes from top-level fields.
+                if (line.get("attributes") instanceof ObjectNode attributes
+                        && attributes.propertyNames().stream().noneMatch(line::has)) {
+                    line.without("attributes").setAll(attributes);
+                }
                 output.append(ApiJson.MAPPER.writeValueAsString(line)).append('\n');
             }
         }

@@ -1,6 +1,7 @@
 package org.gngtree.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
@@ -49,6 +50,13 @@ abstract sealed class QueryCommand implements Callable<Integer> {
             description = "The number of queries in flight. Default: ${DEFAULT-VALUE}.")
     int concurrency = 4;
 
+    @Option(
+            names = "--attribute",
+            paramLabel = "C",
+            description = "An attribute whose value comes with each hit of queries that name none. Repeatable.")
+    @Nullable
+    List<String> attributes;
+
     @Mixin
     ConnectionOptions connection;
 
@@ -67,7 +75,8 @@ abstract sealed class QueryCommand implements Callable<Integer> {
             queryFile.readQueries(() -> fetchAxisNames(client)).stream()
                     .gather(Gatherers.mapConcurrent(
                             concurrency,
-                            line -> line.applyAction(request -> sendQuery(client, applyVersionOptions(request)))))
+                            line -> line.applyAction(
+                                    request -> sendQuery(client, applyVersionOptions(applyAttributes(request))))))
                     .forEachOrdered(console::printJsonLine);
         }
         return CommandLine.ExitCode.OK;
@@ -76,6 +85,10 @@ abstract sealed class QueryCommand implements Callable<Integer> {
     private AxisNames fetchAxisNames(GngTreeClient client) {
         DatasetStatus status = client.getDataset(dataset);
         return new AxisNames(status.columnNames(), status.listColumnAliases());
+    }
+
+    private QueryRequest applyAttributes(QueryRequest request) {
+        return request.attributes() == null ? request.withAttributes(attributes) : request;
     }
 
     private QueryRequest applyVersionOptions(QueryRequest request) {

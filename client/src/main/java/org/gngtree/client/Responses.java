@@ -23,6 +23,7 @@ final class Responses {
     private static final JsonMapper MAPPER = ApiJson.MAPPER
             .rebuild()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(DeserializationFeature.USE_LONG_FOR_INTS)
             .build();
 
     /** The statuses with which a proxy reports that it could not reach the node. */

@@ -58,6 +58,9 @@ public final class LocalQueries {
     private static List<Query> translateQueries(List<QueryFile.Line> lines, int dimension) {
         return lines.stream()
                 .map(line -> line.applyAction(request -> {
+                    if (request.attributes() != null) {
+                        throw new IllegalArgumentException("'attributes' needs a cluster; local commands store none");
+                    }
                     Query query = QueryParser.parseQuery(request);
                     query.checkDimension(dimension);
                     return query;

@@ -22,9 +22,10 @@ import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.StoredChunk;
+import org.gngtree.cluster.column.ColumnEncoder;
+import org.gngtree.cluster.column.ColumnFileStore;
+import org.gngtree.cluster.column.ColumnUpload;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
-import org.gngtree.cluster.label.LabelList;
-import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
@@ -60,19 +61,19 @@ public final class FileLoader {
     private final ImportService imports;
     private final SourceReader sources;
     private final ChunkWriter chunkWriter;
-    private final LabelStore labelStore;
+    private final ColumnFileStore columnStore;
 
     FileLoader(
             NodeContext node,
             ImportService imports,
             SourceReader sources,
             ChunkWriter chunkWriter,
-            LabelStore labelStore) {
+            ColumnFileStore columnStore) {
         this.node = node;
         this.imports = imports;
         this.sources = sources;
         this.chunkWriter = chunkWriter;
-        this.labelStore = labelStore;
+        this.columnStore = columnStore;
         // Limits the open files and the threads that parse them.
         Semaphore permits = new Semaphore(node.getTaskSlotCount(), true);
 
@@ -308,10 +309,12 @@ public final class FileLoader {
     private void storeChunk(Task task, int index, FileChunks.Chunk chunk, int rowCount) {
         List<StoredChunk> stored = new ArrayList<>();
         if (!chunk.labels().isEmpty()) {
-            LabelList labels = node.scheduler()
-                    .runWork(Scheduler.WorkClass.BACKGROUND, () -> LabelList.encodeLabels(index, chunk.labels()));
-            stored.add(labelStore.storeLabels(
-                    new LabelStore.UploadRequest(task.revision(), task.importId(), index, labels)));
+            ColumnUpload upload = node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
+                ColumnEncoder encoder = new ColumnEncoder(index);
+                encoder.addLabels(chunk.labels());
+                return ColumnUpload.encodeFile(task.importId(), index, encoder.buildColumns());
+            });
+            stored.add(columnStore.storeColumns(task.revision(), upload));
         }
         ChunkWriter.Target target = new ChunkWriter.Target(task.revision(), task.importId(), index, rowCount);
         stored.add(chunkWriter

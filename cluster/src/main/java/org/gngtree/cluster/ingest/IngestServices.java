@@ -1,6 +1,6 @@
 package org.gngtree.cluster.ingest;
 
-import org.gngtree.cluster.label.LabelStore;
+import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
@@ -19,7 +19,7 @@ public record IngestServices(
             NodeContext node,
             BlobStore store,
             BlobReplicator replicator,
-            LabelStore labelStore,
+            ColumnFileStore columnStore,
             AllowedSources sources) {
         ImportChecker checker = new ImportChecker(node, store);
         ImportService imports = new ImportService(node, checker);
@@ -27,8 +27,8 @@ public record IngestServices(
         SourceReader sourceReader = new SourceReader(node, sources);
         return new IngestServices(
                 imports,
-                new UploadService(node, imports, chunkWriter, labelStore),
-                new FileLoader(node, imports, sourceReader, chunkWriter, labelStore),
+                new UploadService(node, imports, chunkWriter, columnStore),
+                new FileLoader(node, imports, sourceReader, chunkWriter, columnStore),
                 new FileDigester(node, sourceReader),
                 new DatasetGenerator(node, imports, checker, chunkWriter, replicator));
     }

@@ -3,7 +3,6 @@ package org.gngtree.cluster.ingest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
-import java.nio.IntBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +15,9 @@ import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.StoredChunk;
-import org.gngtree.cluster.label.LabelList;
-import org.gngtree.cluster.label.LabelStore;
+import org.gngtree.cluster.column.ColumnEncoder;
+import org.gngtree.cluster.column.ColumnFileStore;
+import org.gngtree.cluster.column.ColumnUpload;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.PiecePipeline;
@@ -37,11 +37,11 @@ public final class UploadService {
             RpcMethod.LONG_TIMEOUT,
             UploadRequest.class,
             StoredChunk.class);
-    private static final RpcMethod<LabelsRequest, StoredChunk> UPLOAD_LABELS = RpcMethod.define(
+    private static final RpcMethod<ColumnsRequest, StoredChunk> UPLOAD_COLUMNS = RpcMethod.define(
             "labels.upload",
             RpcMethod.Purpose.REPLICATION,
             RpcMethod.LONG_TIMEOUT,
-            LabelsRequest.class,
+            ColumnsRequest.class,
             StoredChunk.class);
 
     /** A worker that has no memory for this long refuses an upload, which then goes to the next worker. */
@@ -54,16 +54,16 @@ public final class UploadService {
     private final ImportService imports;
     private final UploadBuffers buffers;
     private final ChunkWriter chunkWriter;
-    private final LabelStore labelStore;
+    private final ColumnFileStore columnStore;
 
-    UploadService(NodeContext node, ImportService imports, ChunkWriter chunkWriter, LabelStore labelStore) {
+    UploadService(NodeContext node, ImportService imports, ChunkWriter chunkWriter, ColumnFileStore columnStore) {
         this.node = node;
         this.imports = imports;
         this.buffers = new UploadBuffers(node);
         this.chunkWriter = chunkWriter;
-        this.labelStore = labelStore;
+        this.columnStore = columnStore;
         node.rpc().registerHandler(UPLOAD, this::storeChunk);
-        node.rpc().registerHandler(UPLOAD_LABELS, this::storeLabels);
+        node.rpc().registerHandler(UPLOAD_COLUMNS, this::storeColumns);
     }
 
     /** Validates {@code rows}, stores them on all replicas and records the chunk. */
@@ -95,22 +95,19 @@ public final class UploadService {
         ImportLimits.checkChunkIndex(chunkIndex);
         Arguments.checkRange(
                 "the label count", Arguments.checkPresent("labels", labels).size(), 1, openImport.maxChunkRowCount());
-        LabelList encoded =
-                node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> LabelList.encodeLabels(chunkIndex, labels));
-        ByteBuffer offsets =
-                ByteBuffer.allocate(encoded.offsets().length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        offsets.asIntBuffer().put(encoded.offsets());
-        buffers.offerBytes(
-                offsets.array(),
-                offsetHandle -> buffers.offerBytes(encoded.text(), textHandle -> {
-                    LabelsRequest request =
-                            new LabelsRequest(catalog.revision(), importId, chunkIndex, offsetHandle, textHandle);
-                    storeOnWorker(
-                            clientRequest,
-                            importId,
-                            chunkIndex,
-                            worker -> node.peers().callNode(worker, UPLOAD_LABELS, request));
-                }));
+        ColumnUpload upload = node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> {
+            ColumnEncoder encoder = new ColumnEncoder(chunkIndex);
+            encoder.addLabels(labels);
+            return ColumnUpload.encodeFile(importId, chunkIndex, encoder.buildColumns());
+        });
+        buffers.offerBytes(upload.contents(), handle -> {
+            ColumnsRequest request = new ColumnsRequest(catalog.revision(), upload.name(), upload.rowCount(), handle);
+            storeOnWorker(
+                    clientRequest,
+                    importId,
+                    chunkIndex,
+                    worker -> node.peers().callNode(worker, UPLOAD_COLUMNS, request));
+        });
     }
 
     /** Of the refusals before the chunk is stored, only this one depends on a state that can change. */
@@ -170,18 +167,12 @@ public final class UploadService {
         }
     }
 
-    private StoredChunk storeLabels(LabelsRequest request) {
-        try (var _ =
-                reserveMemory((long) request.offsets().size() + request.text().size())) {
-            IntBuffer offsets = IntBuffer.allocate(request.offsets().size() / Integer.BYTES);
-            ByteBuffer text = ByteBuffer.allocate(request.text().size());
-            buffers.pullBytes(request.offsets(), piece -> offsets.put(piece.asIntBuffer()));
-            buffers.pullBytes(request.text(), text::put);
-            return labelStore.storeLabels(new LabelStore.UploadRequest(
-                    request.revision(),
-                    request.importId(),
-                    request.chunkIndex(),
-                    new LabelList(offsets.array(), text.array())));
+    private StoredChunk storeColumns(ColumnsRequest request) {
+        try (var _ = reserveMemory(request.contents().size())) {
+            ByteBuffer contents = ByteBuffer.allocate(request.contents().size());
+            buffers.pullBytes(request.contents(), contents::put);
+            return columnStore.storeColumns(
+                    request.revision(), new ColumnUpload(request.name(), request.rowCount(), contents.array()));
         }
     }
 
@@ -195,6 +186,5 @@ public final class UploadService {
 
     private record UploadRequest(ChunkWriter.Target target, UploadBuffers.Handle rows) {}
 
-    private record LabelsRequest(
-            long revision, long importId, int chunkIndex, UploadBuffers.Handle offsets, UploadBuffers.Handle text) {}
+    private record ColumnsRequest(long revision, String name, int rowCount, UploadBuffers.Handle contents) {}
 }

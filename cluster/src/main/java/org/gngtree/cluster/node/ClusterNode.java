@@ -7,11 +7,11 @@ import java.util.function.Consumer;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.IngestServices;
-import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogGossip;
 import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
@@ -115,8 +115,8 @@ public final class ClusterNode {
                 new BuildServices(node, store, transfer, replicator, manifests, versionLoader, recorder, profiler);
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator, transfer);
 
-        LabelStore labelStore = new LabelStore(node, store, replicator);
-        labelStore.registerHandlers();
+        ColumnFileStore columnStore = new ColumnFileStore(node, store, replicator);
+        columnStore.registerHandlers();
         new ShardConverter(node, store, transfer, manifests).registerHandlers();
         new SurvivingRows(node, store, transfer, shards).registerHandlers();
         new ChunkRestorer(node, store).registerHandlers();
@@ -128,7 +128,7 @@ public final class ClusterNode {
         queryCounters = new QueryCounters(self.name());
         api = CompositeApi.combineImplementations(
                 new NodeImportApi(
-                        node, IngestServices.create(node, store, replicator, labelStore, runtime.importSources())),
+                        node, IngestServices.create(node, store, replicator, columnStore, runtime.importSources())),
                 new NodeQueryApi(new QueryService(node, catalogReader, manifests, rows.getInputRows())),
                 new NodeDatasetApi(
                         node,

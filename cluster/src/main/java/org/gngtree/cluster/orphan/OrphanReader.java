@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OrphanedRows;
 import org.gngtree.cluster.catalog.BlobKind;
-import org.gngtree.cluster.label.LabelFile;
+import org.gngtree.core.attributes.ColumnFile;
+import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.rows.RowFile;
@@ -17,6 +20,7 @@ import org.gngtree.core.rows.RowFileFormat;
 import org.gngtree.core.rows.RowFileIds;
 import org.gngtree.core.shard.ChunkFile;
 import org.gngtree.core.shard.ShardShape;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes a page of the rows of a file without a catalog. Every block is verified against its checksum. */
 final class OrphanReader {
@@ -28,7 +32,7 @@ final class OrphanReader {
     static OrphanedRows readRows(ByteSource source, String name, int firstRow) throws IOException {
         return switch (BlobKind.fromName(name)) {
             case CHUNK, PARTIAL -> readChunk(ChunkFile.open(source, name), firstRow);
-            case LABELS -> readLabels(new LabelFile(source, name), firstRow);
+            case LABELS -> readColumns(new ColumnFile(source, name), firstRow);
             case ROWS -> readRowFile(source, name, firstRow);
             case INDEX, CELLS, SHARD, MANIFEST, CHECKPOINT -> throw createRefusal(name);
         };
@@ -40,16 +44,22 @@ final class OrphanReader {
         file.visitRows(
                 selectRows(firstRow, file.getRowCount(), file.getDimension()),
                 (values, _) -> rows.add(new OrphanedRows.Row(
-                        null, Float.isNaN(values[0]) ? null : Arrays.copyOf(values, file.getDimension()), null)));
+                        null, Float.isNaN(values[0]) ? null : Arrays.copyOf(values, file.getDimension()), null, null)));
         return new OrphanedRows(file.getRowCount(), rows);
     }
 
-    private static OrphanedRows readLabels(LabelFile file, int firstRow) throws IOException {
+    private static OrphanedRows readColumns(ColumnFile file, int firstRow) throws IOException {
+        int rowCount = file.getIds().getRowCount();
+        int pageRowCount = Math.clamp(rowCount - (long) firstRow, 0, MAX_ROW_COUNT / file.getColumnCount());
+        ColumnSet page = file.readColumns(firstRow, firstRow + pageRowCount);
         List<OrphanedRows.Row> rows = new ArrayList<>();
-        for (int row : selectRows(firstRow, file.countLabels(), 1)) {
-            rows.add(new OrphanedRows.Row(null, null, file.readLabel(row)));
+        while (rows.size() < pageRowCount) {
+            Map<String, @Nullable Object> values = new TreeMap<>();
+            page.columns().forEach((name, column) -> values.put(name, column.getJsonValue(rows.size())));
+            String label = (String) values.remove(ColumnSet.LABEL_NAME);
+            rows.add(new OrphanedRows.Row(null, null, label, values.isEmpty() ? null : values));
         }
-        return new OrphanedRows(file.countLabels(), rows);
+        return new OrphanedRows(rowCount, rows);
     }
 
     private static OrphanedRows readRowFile(ByteSource source, String name, int firstRow) throws IOException {
@@ -65,7 +75,7 @@ final class OrphanReader {
                 .visitRows(
                         rowIndexes,
                         (index, values) -> rows.add(new OrphanedRows.Row(
-                                ids.readId(rowIndexes[index]), Arrays.copyOf(values, shape.dimension()), null)));
+                                ids.readId(rowIndexes[index]), Arrays.copyOf(values, shape.dimension()), null, null)));
         if (ids.hasUnknownIds()) {
             throw new CorruptDataException("a block of ids fails its checksum");
         }

@@ -95,7 +95,7 @@ public final class QueryParser {
                         + advice);
     }
 
-    /** Returns the queries of a batch, each with the version fields and the timeout of the batch. */
+    /** Returns the queries of a batch, each with the version fields, the attributes and the timeout of the batch. */
     public static List<QueryRequest> checkBatch(QueryBatchRequest batch) {
         List<QueryRequest> queries = Arguments.checkPresent("queries", batch.queries());
         Arguments.checkRange("the length of 'queries'", queries.size(), 1, QueryBatchRequest.MAX_QUERY_COUNT);
@@ -112,7 +112,11 @@ public final class QueryParser {
                         name
                                 + ": 'version', 'min_version', 'known_generation' and 'timeout_seconds' belong to the batch");
             }
-            checked.add(query.withVersion(batch.version())
+            if (query.attributes() != null) {
+                throw new ApiException(ErrorCode.INVALID_REQUEST, name + ": 'attributes' belongs to the batch");
+            }
+            checked.add(query.withAttributes(batch.attributes())
+                    .withVersion(batch.version())
                     .withMinVersion(batch.minVersion())
                     .withKnownGeneration(batch.knownGeneration())
                     .withTimeout(batch.timeoutSeconds()));

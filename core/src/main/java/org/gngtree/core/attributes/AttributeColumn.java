@@ -57,6 +57,12 @@ public record AttributeColumn(AttributeType type, long[] nullBits, long[] number
         };
     }
 
+    /** Like {@link #getValue}, but a date is a string of the form YYYY-MM-DD. */
+    public @Nullable Object getJsonValue(int row) {
+        Object value = getValue(row);
+        return value instanceof LocalDate date ? date.toString() : value;
+    }
+
     /** Returns a view whose elements {@link #getValue} decodes on access. */
     public List<@Nullable Object> viewValues() {
         return new AbstractList<@Nullable Object>() {

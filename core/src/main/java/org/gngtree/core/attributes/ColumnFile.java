@@ -150,12 +150,16 @@ public final class ColumnFile {
         }
     }
 
-    /** Reads and verifies all values. */
-    public ColumnSet readColumns() throws IOException {
+    public int getColumnCount() {
+        return columns.size();
+    }
+
+    /** Reads and verifies all columns of the rows from {@code firstRow} below {@code endRow}. */
+    public ColumnSet readColumns(int firstRow, int endRow) throws IOException {
         Map<String, AttributeColumn> values = new TreeMap<>();
         for (Map.Entry<String, StoredColumn> column : columns.entrySet()) {
             ColumnBuilder builder = new ColumnBuilder(column.getValue().type);
-            for (int row = 0; row < ids.getRowCount(); row++) {
+            for (int row = firstRow; row < endRow; row++) {
                 readValue(column.getKey(), row, builder);
             }
             values.put(column.getKey(), builder.buildColumn());

@@ -41,7 +41,7 @@ class ColumnFileTest {
 
         ColumnFile file = openFile(writeFile(columns, ids));
 
-        assertThat(file.readColumns()).usingRecursiveComparison().isEqualTo(columns);
+        assertThat(file.readColumns(0, rowCount)).usingRecursiveComparison().isEqualTo(columns);
         assertThat(file.getIds().toBytes()).isEqualTo(ids.toBytes());
     }
 
@@ -58,7 +58,9 @@ class ColumnFileTest {
                 Map.of(ColumnSet.LABEL_NAME, AttributeColumn.copyValues(AttributeType.STRING, LABELS)));
         byte[] released = Base64.getDecoder().decode(RELEASED_FILE);
 
-        assertThat(openFile(released).readColumns()).usingRecursiveComparison().isEqualTo(labels);
+        assertThat(openFile(released).readColumns(0, LABELS.size()))
+                .usingRecursiveComparison()
+                .isEqualTo(labels);
         assertThat(writeFile(labels, ChunkIds.createConsecutive(LABELS.size()))).isEqualTo(released);
         assertThat(labels.computeHash()).isEqualTo(-2449129469183739679L);
     }
@@ -70,7 +72,8 @@ class ColumnFileTest {
             byte[] flipped = file.clone();
             flipped[position] ^= 1;
             for (byte[] damaged : List.of(flipped, Arrays.copyOf(file, position))) {
-                assertThatThrownBy(() -> openFile(damaged).readColumns()).isInstanceOf(CorruptDataException.class);
+                assertThatThrownBy(() -> openFile(damaged).readColumns(0, 150))
+                        .isInstanceOf(CorruptDataException.class);
             }
         }
     }

@@ -41,6 +41,10 @@ final class JsonSchemas {
                     : schema.put("type", "object").set("additionalProperties", createSchema(arguments[1]));
         }
         Class<?> rawType = MethodType.methodType((Class<?>) type).wrap().returnType();
+        if (rawType == Object.class) {
+            schema.putArray("type").add("string").add("integer").add("null");
+            return schema;
+        }
         if (rawType.isArray()) {
             return schema.put("type", "array").set("items", createSchema(rawType.getComponentType()));
         }

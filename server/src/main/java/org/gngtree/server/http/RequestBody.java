@@ -10,7 +10,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.cluster.label.PackedStringList;
+import org.gngtree.cluster.column.PackedStringList;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.server.config.JsonErrors;
 import org.jspecify.annotations.Nullable;

@@ -276,7 +276,14 @@ final class SampleHistory {
                 .mapToObj(id -> id < 500 ? "" : INITIAL_ROWS.withLabels().getLabel(id))
                 .toList();
         return new Answer(
-                version.version(), hits.ids(), hits.squaredDistances(), header.extended() ? labels : null, 0, null, 1L);
+                version.version(),
+                hits.ids(),
+                hits.squaredDistances(),
+                header.extended() ? labels : null,
+                null,
+                0,
+                null,
+                1L);
     }
 
     private BuildStatus createStatus(long id, double progress) {

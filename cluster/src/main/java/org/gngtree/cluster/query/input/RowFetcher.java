@@ -2,11 +2,14 @@ package org.gngtree.cluster.query.input;
 
 import java.util.List;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.column.ColumnLookup;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.rows.ChunkCopies;
@@ -26,10 +29,12 @@ public final class RowFetcher {
 
     private final NodeContext node;
     private final CatalogReader catalogReader;
+    private final ColumnLookup columns;
 
-    public RowFetcher(NodeContext node, CatalogReader catalogReader) {
+    public RowFetcher(NodeContext node, CatalogReader catalogReader, ColumnLookup columns) {
         this.node = node;
         this.catalogReader = catalogReader;
+        this.columns = columns;
     }
 
     public static void registerHandler(NodeContext node, BlobStore store) {
@@ -48,7 +53,13 @@ public final class RowFetcher {
         if (row.vector().length == 0) {
             throw createNotFound(dataset, id);
         }
-        return row;
+        List<AttributeDefinition> attributes = DatasetSchema.createUnnamed(
+                        location.catalog().requireDataset(dataset).dimension())
+                .attributeColumns();
+        return attributes.isEmpty()
+                ? row
+                : row.withAttributes(
+                        columns.fetchRow(location.catalog(), location.request().chunk(), id, attributes));
     }
 
     private static ApiException createNotFound(String dataset, long id) {
@@ -62,6 +73,7 @@ public final class RowFetcher {
                 .findFirst()
                 .orElseThrow(() -> createNotFound(name, id));
         return new RowLocation(
+                catalog,
                 new RowRequest(chunk, id, catalog.getGeneration(name)),
                 PartialChunks.findBlob(catalog, chunk.blobName())
                         .orElse(catalog.requireBlob(chunk.blobName()))
@@ -88,5 +100,5 @@ public final class RowFetcher {
 
     private record RowRequest(Chunk chunk, long id, long generation) {}
 
-    private record RowLocation(RowRequest request, List<String> replicas) {}
+    private record RowLocation(Catalog catalog, RowRequest request, List<String> replicas) {}
 }

@@ -2,6 +2,7 @@ package org.gngtree.cluster.query.receiver;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,8 @@ import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryBatchRequest;
@@ -20,7 +23,8 @@ import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
-import org.gngtree.cluster.label.LabelLookup;
+import org.gngtree.cluster.column.AnswerColumns;
+import org.gngtree.cluster.column.ColumnLookup;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.query.HitAccumulator;
@@ -55,7 +59,7 @@ public final class QueryService {
     private final NodeContext node;
     private final CatalogReader catalogReader;
     private final ManifestCache manifests;
-    private final LabelLookup labels;
+    private final ColumnLookup columns;
     private final SearchRoutes routes;
     private final ConnectionWarmer connectionWarmer;
     private final QueryAdmission admission;
@@ -71,7 +75,7 @@ public final class QueryService {
         this.nextRequestId = new AtomicLong((long) node.getName().hashCode() << Integer.SIZE);
         this.catalogReader = catalogReader;
         this.manifests = manifests;
-        this.labels = new LabelLookup(node, WorkerLatencies.BASE_HEDGE);
+        this.columns = new ColumnLookup(node, WorkerLatencies.BASE_HEDGE);
         this.routes = new SearchRoutes(node, inputRows);
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
         ConnectionWarmer.registerHandler(node);
@@ -94,7 +98,7 @@ public final class QueryService {
 
     /** Reads a row from a replica of its chunk. */
     public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
-        return new RowFetcher(node, catalogReader).fetchRow(dataset, id, knownGeneration);
+        return new RowFetcher(node, catalogReader, columns).fetchRow(dataset, id, knownGeneration);
     }
 
     /** Answers by scanning the input of the version. The timeout and the explanation apply only to the index. */
@@ -110,25 +114,30 @@ public final class QueryService {
 
     /**
      * Uses the caller's {@link RequestMemory}, which stays reserved while the caller reads the answers. A caller without one
-     * gets answers that hold all their labels.
+     * gets answers that hold all their labels and attributes.
      */
     private List<Answer> runWithMemory(Function<RequestMemory, List<Answer>> search) {
         return RequestMemory.findCurrent().map(search).orElseGet(() -> {
             try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS)) {
                 return search.apply(memory).stream()
-                        .map(QueryService::copyLabels)
+                        .map(QueryService::copyColumns)
                         .toList();
             }
         });
     }
 
-    private static Answer copyLabels(Answer answer) {
+    private static Answer copyColumns(Answer answer) {
+        Map<String, List<@Nullable Object>> attributes = answer.attributes();
+        if (attributes != null) {
+            attributes.replaceAll((_, values) -> new ArrayList<>(values));
+        }
         List<String> labels = answer.labels();
         return new Answer(
                 answer.version(),
                 answer.ids(),
                 answer.squaredDistances(),
                 labels == null ? null : List.copyOf(labels),
+                attributes,
                 answer.elapsedSeconds(),
                 answer.explain(),
                 answer.generation());
@@ -139,9 +148,10 @@ public final class QueryService {
         List<Query> queries = QueryParser.parseQueries(requests);
         PinnedVersion pinned = pinVersion(dataset, requests.getFirst());
         checkDimensions(pinned, dataset, queries);
+        List<AttributeDefinition> attributes = resolveAttributes(pinned.catalog(), dataset, requests.getFirst());
         List<Hits> hits = InputScan.scanInput(node, pinned, queries, memory);
         try (Deadline deadline = Deadline.start(node.scheduler(), null)) {
-            return createAnswers(pinned, hits, _ -> null, deadline, memory, startNanoTime);
+            return createAnswers(pinned, attributes, hits, _ -> null, deadline, memory, startNanoTime);
         }
     }
 
@@ -162,6 +172,7 @@ public final class QueryService {
             PinnedVersion pinned = findLocalVersion(dataset, first)
                     .orElseGet(() -> deadline.runWithDeadline(() -> pinVersion(dataset, first)));
             checkDimensions(pinned, dataset, queries);
+            List<AttributeDefinition> attributes = resolveAttributes(pinned.catalog(), dataset, first);
             BuildKey build = pinned.catalog().getBuildKey(pinned.version().buildId());
             ManifestCache.LoadedManifest loaded = manifests
                     .findManifest(build)
@@ -187,25 +198,36 @@ public final class QueryService {
                     : null;
             List<Hits> hits = new ArrayList<>();
             results.forEach(result -> hits.add(result.getHits()));
-            return createAnswers(pinned, hits, explainer, deadline, memory, startNanoTime);
+            return createAnswers(pinned, attributes, hits, explainer, deadline, memory, startNanoTime);
         } finally {
             queryEnd.complete(true);
         }
     }
 
+    private static List<AttributeDefinition> resolveAttributes(Catalog catalog, String dataset, QueryRequest request) {
+        return request.attributes() == null
+                ? List.of()
+                : ColumnLookup.resolveNames(
+                        DatasetSchema.createUnnamed(
+                                catalog.requireDataset(dataset).dimension()),
+                        request.attributes());
+    }
+
     private List<Answer> createAnswers(
             PinnedVersion pinned,
+            List<AttributeDefinition> attributes,
             List<Hits> hits,
             IntFunction<@Nullable Explanation> explainer,
             Deadline deadline,
             RequestMemory memory,
             long startNanoTime) {
-        LabelLookup.Labels fetched = labels.fetchLabels(pinned.catalog(), pinned.version(), hits, deadline, memory);
-        long answerBytes = fetched == null ? 0 : fetched.heldBytes();
+        AnswerColumns fetched =
+                columns.fetchColumns(pinned.catalog(), pinned.version(), attributes, hits, deadline, memory);
+        long answerBytes = fetched.heldBytes();
         for (Hits answerHits : hits) {
             answerBytes += answerHits.ids().length * HitAccumulator.BYTES_PER_HIT;
         }
-        memory.retainBytes(answerBytes, fetched == null ? 0 : fetched.fetchBytes());
+        memory.retainBytes(answerBytes, fetched.fetchBytes());
         double elapsedSeconds = node.tasks().getElapsed(startNanoTime).toNanos() / 1e9;
         List<Answer> answers = new ArrayList<>();
         for (int index = 0; index < hits.size(); index++) {
@@ -213,7 +235,8 @@ public final class QueryService {
                     pinned.version().number(),
                     hits.get(index).ids(),
                     hits.get(index).squaredDistances(),
-                    fetched == null ? null : fetched.lists().get(index),
+                    fetched.viewLabels(index, hits.get(index).ids()),
+                    fetched.viewAttributes(index, hits.get(index).ids()),
                     elapsedSeconds,
                     explainer.apply(index),
                     pinned.generation()));

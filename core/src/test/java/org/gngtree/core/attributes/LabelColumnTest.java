@@ -1,4 +1,4 @@
-package org.gngtree.cluster.label;
+package org.gngtree.core.attributes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,16 +10,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.ArrayByteSource;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Writes label files and reads them back, intact and damaged. */
-class LabelFileTest {
+/** Writes column files with labels alone and reads them back, intact and damaged. */
+class LabelColumnTest {
     private static final List<String> SPECIAL_LABELS =
             List.of("", "<script>\"'&</script>", "../a\\b", "\0\t\r\n\033[2J", "指纹 \uD83D\uDD0D", "é".repeat(512), "");
 
@@ -30,11 +33,11 @@ class LabelFileTest {
         IntStream.range(0, 3000).forEach(row -> labels.add(Integer.toString(row).repeat(random.nextInt(40))));
         List<Integer> rows =
                 new ArrayList<>(IntStream.range(0, labels.size()).boxed().toList());
-        LabelFile file = new LabelFile(new ArrayByteSource(writeFile(labels)), "id");
+        ColumnFile file = new ColumnFile(new ArrayByteSource(writeFile(labels)), "id");
 
         for (int pass = 0; pass < 2; pass++) {
             for (int row : rows) {
-                assertThat(file.readLabel(row)).isEqualTo(labels.get(row));
+                assertThat(readLabel(file, row)).isEqualTo(labels.get(row));
             }
             Collections.shuffle(rows, random);
         }
@@ -42,8 +45,8 @@ class LabelFileTest {
 
     @Test
     void readsAFileOfEmptyLabels() throws IOException {
-        assertThat(new LabelFile(new ArrayByteSource(writeFile(List.of("", ""))), "id").readLabel(1))
-                .isEmpty();
+        assertThat(readLabel(new ColumnFile(new ArrayByteSource(writeFile(List.of("", ""))), "id"), 1))
+                .isEqualTo("");
     }
 
     @Test
@@ -67,7 +70,7 @@ class LabelFileTest {
             public void close() {}
         };
 
-        assertThat(new LabelFile(countingSource, "id").readLabel(77_777)).isEqualTo("print-77777");
+        assertThat(readLabel(new ColumnFile(countingSource, "id"), 77_777)).isEqualTo("print-77777");
         assertThat(readSize.get()).isLessThan(4500);
     }
 
@@ -79,9 +82,9 @@ class LabelFileTest {
             flipped[position] ^= 1;
             for (byte[] damaged : List.of(flipped, Arrays.copyOf(intact, position))) {
                 assertThatThrownBy(() -> {
-                            LabelFile file = new LabelFile(new ArrayByteSource(damaged), "id");
+                            ColumnFile file = new ColumnFile(new ArrayByteSource(damaged), "id");
                             for (int row = 0; row < SPECIAL_LABELS.size(); row++) {
-                                file.readLabel(row);
+                                readLabel(file, row);
                             }
                         })
                         .isInstanceOf(CorruptDataException.class);
@@ -90,24 +93,25 @@ class LabelFileTest {
     }
 
     @Test
-    void namesALabelThatCannotBeStored() {
-        assertThatThrownBy(() -> LabelList.encodeLabels(4, List.of("a", "é".repeat(513))))
-                .hasMessage("label 1 of chunk 4 has 1026 bytes; the limit is 1024");
-        assertThatThrownBy(() -> LabelList.encodeLabels(4, List.of("\uD83D")))
-                .hasMessageContaining("unpaired surrogate");
-        assertThatThrownBy(() -> LabelList.encodeLabels(4, Collections.singletonList(null)))
-                .hasMessageContaining("is null");
+    void hashDependsOnLabelBoundaries() {
+        assertThat(encodeLabels(List.of("ab", "c")).computeHash())
+                .isNotEqualTo(encodeLabels(List.of("a", "bc")).computeHash());
     }
 
-    @Test
-    void hashesLabelBoundaries() {
-        assertThat(LabelList.encodeLabels(0, List.of("ab", "c")).computeHash())
-                .isNotEqualTo(LabelList.encodeLabels(0, List.of("a", "bc")).computeHash());
+    private static ColumnSet encodeLabels(List<String> labels) {
+        return ColumnSet.fromColumns(
+                Map.of(ColumnSet.LABEL_NAME, AttributeColumn.copyValues(AttributeType.STRING, labels)));
+    }
+
+    private static @Nullable Object readLabel(ColumnFile file, int row) throws IOException {
+        ColumnBuilder builder = new ColumnBuilder(AttributeType.STRING);
+        file.readValue(ColumnSet.LABEL_NAME, row, builder);
+        return builder.buildColumn().getValue(0);
     }
 
     private static byte[] writeFile(List<String> labels) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        LabelFile.writeLabels(output, "id", LabelList.encodeLabels(0, labels));
+        ColumnFile.writeColumns(output, "id", encodeLabels(labels), ChunkIds.createConsecutive(labels.size()));
         return output.toByteArray();
     }
 }

@@ -1,4 +1,4 @@
-package org.gngtree.cluster.label;
+package org.gngtree.cluster.column;
 
 import java.util.AbstractList;
 import java.util.ArrayList;
