@@ -142,7 +142,7 @@ final class ControlPlaneBenchmark {
             replicas.add(
                     placement.chooseTarget(replicas, sequenceNumber, _ -> true).orElseThrow());
         }
-        return new Blob(name, size, random.nextInt(), replicas, 0);
+        return new Blob(name, size, random.nextInt(), replicas);
     }
 
     private void waitUntil(BooleanSupplier condition) {

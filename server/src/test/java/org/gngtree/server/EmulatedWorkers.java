@@ -158,7 +158,7 @@ final class EmulatedWorkers {
         String indexName = BlobNames.getSiblingName(shard.name(), BlobKind.INDEX);
         return Codec.createCbor(Blob.class)
                 .encoder()
-                .apply(new Blob(indexName, shard.size() / 4, shard.checksum(), shard.replicas(), 0));
+                .apply(new Blob(indexName, shard.size() / 4, shard.checksum(), shard.replicas()));
     }
 
     private Catalog applyUpdate(Catalog base, CatalogUpdate update) {
@@ -226,7 +226,16 @@ final class EmulatedWorkers {
                             catalog.historyHash(),
                             catalog.revision() == 0,
                             hasHeartbeat
-                                    ? new Heartbeat(name, 1L << 50, 0, catalog.revision(), Set.of(), Set.of(), 0, null)
+                                    ? new Heartbeat(
+                                            name,
+                                            1L << 50,
+                                            0,
+                                            catalog.revision(),
+                                            Set.of(),
+                                            Set.of(),
+                                            Set.of(),
+                                            0,
+                                            null)
                                     : null,
                             new SpeedReport(name, false, Set.of(), Set.of())));
                     maxSyncNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);

@@ -75,8 +75,7 @@ final class ClusterDowngrade {
                 BlobNames.getSiblingName(index.name(), BlobKind.SHARD),
                 shard.length,
                 Checksums.computeCrc(shard, 0, shard.length),
-                index.replicas(),
-                0);
+                index.replicas());
     }
 
     /** Writes the format that {@link ShardFileReader} describes, with unpacked records, and zeros for what only search used. */

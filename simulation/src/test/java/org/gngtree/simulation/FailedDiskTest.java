@@ -29,7 +29,6 @@ import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of a worker fails while its process keeps sending heartbeats. Its replica must be recreated elsewhere. */
 class FailedDiskTest {
@@ -178,7 +177,6 @@ class FailedDiskTest {
     }
 
     @Test
-    @ExpectedToFail("K238: each scan that waits for a hung chunk keeps its memory reservation")
     void radiusScansOfOneHungChunkLeaveMemoryForOtherScans() {
         checkScanSucceedsAfterHungScans(QueryRequest.createRadius(new float[2], 0.1));
     }

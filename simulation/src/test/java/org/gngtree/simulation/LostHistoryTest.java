@@ -34,6 +34,7 @@ import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.MonitoredDisk;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.shard.ChunkFile;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -431,7 +432,10 @@ class LostHistoryTest {
 
     private static boolean replaceChunk(Machine machine, Chunk chunk) {
         BlobStore store = new BlobStore(
-                machine.getName(), machine.getDisk().openFor(machine.getProcess()), machine.getProcess(), 0);
+                machine.getName(),
+                new MonitoredDisk(machine.getDisk().openFor(machine.getProcess())),
+                machine.getProcess(),
+                0);
         try (TemporaryFile file = store.createTemporaryFile(0)) {
             file.commitAs(file.writeContents(Scheduler.WorkClass.DISK, output -> {
                 ChunkFile.write(output, chunk.blobName(), 4, new float[chunk.rowCount() * 4]);

@@ -8,10 +8,10 @@ import java.util.Objects;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node stores a manifest, although the catalog lists three workers as its replicas. */
 class ManifestRepairTest {
@@ -42,7 +42,6 @@ class ManifestRepairTest {
     }
 
     @Test
-    @ExpectedToFail("K192: a manifest that no disk and no running node holds is not recomputed")
     void manifestWithoutAnyCopyIsRecomputed() {
         scripted.runScenario(() -> {
             Blob manifest = buildVersion();
@@ -51,6 +50,25 @@ class ManifestRepairTest {
             scripted.client.sleep(Duration.ofMinutes(10));
 
             assertThat(manifest.replicas()).anyMatch(replica -> cluster.hasIntactFile(replica, manifest.name()));
+        });
+    }
+
+    @Test
+    void manifestAndAnIndexFileWithoutAnyCopyAreRecomputed() {
+        scripted.runScenario(() -> {
+            Blob manifest = buildVersion();
+            String indexName = cluster.getCommittedCatalog()
+                    .getBuildKey(BlobNames.getOwnerId(manifest.name()))
+                    .getIndexName(0);
+            corruptCopies(manifest, cluster.getNodes());
+            cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(indexName));
+            restartNodes();
+
+            scripted.convergence.awaitStorage();
+
+            assertThat(scripted.queries.sendQuery(
+                            cluster.getNode("worker-0"), scripted.queries.createFullRadiusQuery(), false, 1))
+                    .isEmpty();
         });
     }
 

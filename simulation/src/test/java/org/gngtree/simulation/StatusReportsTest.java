@@ -11,7 +11,6 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster's status and a build's profile must not attribute to a healthy node what is merely unknown. */
 class StatusReportsTest {
@@ -42,7 +41,6 @@ class StatusReportsTest {
     }
 
     @Test
-    @ExpectedToFail("K240: a new replica makes the existing ones unconfirmed until their next heartbeats")
     void drainReportsNoUnderReplicatedFile() {
         scripted.runScenario(() -> {
             scripted.importer.uploadFiles(1000, false);

@@ -11,7 +11,6 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One worker reaches the coordinators, and so stays alive, but reaches no other worker. */
 class UnreachablePeersTest {
@@ -138,7 +137,6 @@ class UnreachablePeersTest {
     }
 
     @Test
-    @ExpectedToFail("K244: a fetch from a single source never counts as stalled")
     void lastReplicaIsCopiedAlthoughBothTargetsAreIsolated() {
         ScriptedCluster scripted = new ScriptedCluster(4, 1);
         scripted.runUnchecked(() -> {
@@ -165,7 +163,6 @@ class UnreachablePeersTest {
 
     /** Both connected zones have a worker without the chunk. */
     @Test
-    @ExpectedToFail("K244: repair tries the workers of a partitioned zone first, one per minute")
     void thirdReplicaIsCopiedOutsideAPartitionedZone() {
         ScriptedCluster scripted = new ScriptedCluster(6, 3);
         scripted.runUnchecked(() -> {

@@ -262,10 +262,7 @@ public final class CatalogEditor {
                     .count();
             minReplicaCount = Math.clamp(acceptedCount, minReplicaCount, Catalog.MAX_REPLICA_COUNT);
         }
-        long placementRevision = previous != null && previous.replicas().containsAll(replicas)
-                ? previous.placementRevision()
-                : base.revision() + 1;
-        blobs = blobs.plus(blob.name(), blob.withReplicas(replicas).withPlacementRevision(placementRevision));
+        blobs = blobs.plus(blob.name(), blob.withReplicas(replicas).withRevisions(previous, base.revision() + 1));
     }
 
     void removeBlob(String name) {

@@ -171,11 +171,11 @@ public final class ImportCommands {
             Catalog catalog = editor.getBase();
             Import stored = catalog.requireImport(importId);
             Map<String, Long> lostRevisions =
-                    lostBlobs.stream().collect(Collectors.toMap(Blob::name, Blob::placementRevision));
+                    lostBlobs.stream().collect(Collectors.toMap(Blob::name, Blob::findLastReplicaRevision));
             Set<Integer> lostIndexes = stored.listParts().stream()
                     .filter(part -> Objects.equals(
                             lostRevisions.get(part.blobName()),
-                            catalog.requireBlob(part.blobName()).placementRevision()))
+                            catalog.requireBlob(part.blobName()).findLastReplicaRevision()))
                     .map(Import.Part::index)
                     .collect(Collectors.toSet());
             for (Import.Part part : stored.listParts()) {

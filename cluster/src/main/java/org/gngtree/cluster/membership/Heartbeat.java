@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param volumeId equal for the nodes of one host that share their disk space
  * @param reconciledRevision the catalog revision against which the node last compared its files
  * @param missingBlobs the files that this revision places on the node, and that are absent or damaged
+ * @param failedBlobs those of them whose live sources the node does not reach
  * @param unlistedBlobs the files of this revision that the node holds although they are placed elsewhere
  * @param unreleasedFileCount the files on its disk, listed or not, that may hold the last copy of a row
  * @param orphans null unless the catalog was ever restored or recovered
@@ -23,6 +24,7 @@ public record Heartbeat(
         long volumeId,
         long reconciledRevision,
         Set<String> missingBlobs,
+        Set<String> failedBlobs,
         Set<String> unlistedBlobs,
         int unreleasedFileCount,
         @Nullable OrphanReport orphans) {

@@ -46,7 +46,6 @@ public final class Leadership {
     private final FailureDetector failureDetector;
     private final HeartbeatPoller heartbeatPoller;
     private final UpdateThrottle updateThrottle;
-    private final FetchStallDetector fetchStallDetector;
     private final SpeedTracker speedTracker;
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
@@ -77,7 +76,6 @@ public final class Leadership {
         this.speedTracker = new SpeedTracker(node);
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
-        this.fetchStallDetector = new FetchStallDetector(node.scheduler());
     }
 
     public boolean isCurrent() {
@@ -272,10 +270,6 @@ public final class Leadership {
     /** Returns the last heartbeat of {@code name} unless the node is unresponsive. */
     public Optional<Heartbeat> findHeartbeat(String name) {
         return failureDetector.findHeartbeat(name);
-    }
-
-    public FetchStallDetector getFetchStallDetector() {
-        return fetchStallDetector;
     }
 
     /** The error code tells {@link CatalogClient} that its process must end. */

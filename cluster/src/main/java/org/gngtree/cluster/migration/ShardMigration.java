@@ -137,7 +137,7 @@ public final class ShardMigration {
             Blob shard = leadership.getCatalog().blobs().get(shardName);
             if (shard != null && reportsFile(worker, shardName)) {
                 // The worker usually has this revision, whereas the latest one would cost a call to the leader.
-                var request = new ShardConverter.Request(shardName, shard.placementRevision());
+                var request = new ShardConverter.Request(shardName, shard.findLastReplicaRevision());
                 isConverted = uncommittedIndexes.add(ShardConverter.requestConversion(node, worker, request));
             }
             return Optional.empty();

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
+import org.gngtree.cluster.build.ManifestRebuilder;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -122,6 +123,7 @@ public final class ClusterNode {
         new ChunkRestorer(node, store).registerHandlers();
 
         new SearchService(node, store, shards, manifests, rows).registerHandlers();
+        ManifestRebuilder.registerHandler(node, shards);
         ClusterClock.registerHandler(node);
         new ThroughputProbe(node).registerHandlers(diskProbe::writeAndRead);
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());

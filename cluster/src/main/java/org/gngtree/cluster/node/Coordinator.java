@@ -10,6 +10,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.build.BuildQueue;
 import org.gngtree.cluster.build.BuildServices;
+import org.gngtree.cluster.build.ManifestRebuilder;
 import org.gngtree.cluster.build.ShardRebuilder;
 import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
@@ -173,6 +174,11 @@ final class Coordinator {
                 isCurrent,
                 MAINTENANCE_INTERVAL,
                 new ShardRebuilder(buildServices, leadership)::rebuildLostShards);
+        tasks.repeatWhile(
+                "Rebuilding manifests",
+                isCurrent,
+                MAINTENANCE_INTERVAL,
+                new ManifestRebuilder(buildServices, leadership)::rebuildLostManifests);
         tasks.repeatWhile(
                 "Converting shards",
                 isCurrent,

@@ -4,16 +4,19 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
-import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.ByteSource;
@@ -28,27 +31,26 @@ import org.gngtree.core.io.UnsupportedFormatException;
 public final class BlobStore {
     private static final String TEMPORARY_PREFIX = "tmp-";
     private static final int BUFFER_BYTES = 1 << 20;
+    private static final Duration HANG_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final String nodeName;
-    private final Disk disk;
+    private final MonitoredDisk disk;
     private final Scheduler scheduler;
     private final long reservedBytes;
     private final IntactFiles intactFiles;
     private final WriteFailures writeFailures;
-    private final FileReadLimiter readLimiter;
 
     /** The temporary files whose deletion has failed. */
     private final Set<String> abandonedNames = new ConcurrentSkipListSet<>();
 
     /** Creates a store that refuses writes which would leave less than {@code reservedBytes} of free space. */
-    public BlobStore(String nodeName, Disk disk, Scheduler scheduler, long reservedBytes) {
+    public BlobStore(String nodeName, MonitoredDisk disk, Scheduler scheduler, long reservedBytes) {
         this.nodeName = nodeName;
         this.disk = disk;
         this.scheduler = scheduler;
         this.reservedBytes = reservedBytes;
         this.intactFiles = new IntactFiles(disk);
         this.writeFailures = new WriteFailures(scheduler);
-        this.readLimiter = new FileReadLimiter(scheduler);
     }
 
     /** Deletes temporary files and lists the blobs. Must finish before any other method is called. */
@@ -132,7 +134,8 @@ public final class BlobStore {
 
     private <T> T useBlob(
             String name, Scheduler.WorkClass workClass, Scheduler.Work<ByteSource> opener, FileReader<T> reader) {
-        return readLimiter.runRead(name, workClass, () -> {
+        // Overdue reads may hold all threads of a fixed pool, and that of the scrubber has one per call.
+        return scheduler.runWork(disk.listHungFiles().isEmpty() ? workClass : Scheduler.WorkClass.SCRUB, () -> {
             long generation = intactFiles.getGeneration(name);
             try (ByteSource source = opener.run()) {
                 return reader.readFile(source);
@@ -148,6 +151,27 @@ public final class BlobStore {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " is missing or damaged: " + error);
             }
         });
+    }
+
+    /**
+     * Returns the result of {@code read}, or throws once a further file hangs, since the read may be queued behind that one. The caller can
+     * then release its memory. A read cannot be cancelled, so it must share no buffer with the caller, and call its argument after each block.
+     */
+    public <T> T runAbandonableRead(Function<Runnable, T> read) {
+        Set<String> hungNames = disk.listHungFiles();
+        AtomicBoolean isAbandoned = new AtomicBoolean();
+        Runnable checkNotAbandoned = () -> {
+            if (isAbandoned.get()) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "the disk of " + nodeName + " hangs");
+            }
+        };
+        Tasks tasks = new Tasks(scheduler);
+        CompletableFuture<T> result = tasks.forkTask(() -> read.apply(checkNotAbandoned));
+        while (!tasks.awaitDone(result, HANG_CHECK_INTERVAL)) {
+            isAbandoned.set(!hungNames.containsAll(disk.listHungFiles()));
+            checkNotAbandoned.run();
+        }
+        return Tasks.joinUnwrapped(result);
     }
 
     /** Rereads the whole file, records whether it equals {@code blob}, and returns that. */
@@ -171,7 +195,7 @@ public final class BlobStore {
         return streamBlob(
                 name,
                 Scheduler.WorkClass.DISK,
-                source -> new Blob(name, source.getSize(), computeChecksum(source), List.of(), 0));
+                source -> new Blob(name, source.getSize(), computeChecksum(source), List.of()));
     }
 
     private static int computeChecksum(ByteSource source) throws IOException {

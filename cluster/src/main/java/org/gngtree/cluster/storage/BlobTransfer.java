@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
@@ -14,6 +15,7 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.PiecePipeline;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.TrafficMeter;
 import org.gngtree.cluster.runtime.Memoizer;
@@ -51,7 +53,7 @@ public final class BlobTransfer {
         offeredContents.put(name, bytes);
         try {
             return action.apply(new Blob(
-                    name, bytes.length, Checksums.computeCrc(bytes, 0, bytes.length), List.of(node.getName()), 0));
+                    name, bytes.length, Checksums.computeCrc(bytes, 0, bytes.length), List.of(node.getName())));
         } finally {
             offeredContents.remove(name, bytes);
         }
@@ -64,10 +66,24 @@ public final class BlobTransfer {
 
     /** Makes this node hold {@code blob} durably. An existing file counts only after it has been reread. */
     public boolean fetchBlob(Blob blob) {
+        return fetchBlob(blob, _ -> {});
+    }
+
+    /** Like {@link #fetchBlob(Blob)}, and passes each source that does not reply to {@code onUnreachable}. */
+    boolean fetchBlob(Blob blob, Consumer<String> onUnreachable) {
         return fetches.computeShared(
                 new FetchRequest(blob),
                 () -> store.checkBlob(blob, Scheduler.WorkClass.DISK)
-                        || trySources(blob, source -> copyToStore(blob, source)));
+                        || trySources(blob, source -> {
+                            try {
+                                return copyToStore(blob, source);
+                            } catch (ApiException error) {
+                                if (Rpc.isUnreachable(error)) {
+                                    onUnreachable.accept(source);
+                                }
+                                throw error;
+                            }
+                        }));
     }
 
     /** Returns the verified contents of a small blob, from the local file or else from one of its replicas. */

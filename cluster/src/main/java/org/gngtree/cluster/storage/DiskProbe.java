@@ -87,6 +87,11 @@ public final class DiskProbe {
             isHung = true;
             LOG.warn(
                     "A probe of the disk has not finished in {} s; heartbeats stop until it does", TIMEOUT.toSeconds());
+            // The probe may wait for a thread that a hung read holds.
+            while (!tasks.awaitDone(result, INTERVAL)) {
+                checkRunningOperations();
+            }
+            checkRunningOperations();
         }
         try {
             isWritable = Tasks.joinUnwrapped(result);

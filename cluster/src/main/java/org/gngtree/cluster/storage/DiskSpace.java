@@ -60,7 +60,7 @@ public final class DiskSpace {
     /** Returns the size of the files that are newer than some report, which may therefore count their space as free. */
     public long countUnreportedBytes(Catalog catalog) {
         return catalog.blobs().values().stream()
-                .filter(blob -> blob.placementRevision() > oldestRevision)
+                .filter(blob -> blob.findLastReplicaRevision() > oldestRevision)
                 .mapToLong(Blob::size)
                 .sum();
     }

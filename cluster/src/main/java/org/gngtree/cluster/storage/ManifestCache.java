@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -25,7 +26,6 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.core.io.Checksums;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.shard.Manifest;
 
@@ -143,8 +143,8 @@ public final class ManifestCache {
     }
 
     /** Stores {@code blob} from any member's copy, or else from the resident manifest. Returns whether that succeeded. */
-    boolean restoreFile(Blob blob) {
-        return Tasks.tryAction("Fetching " + blob.name(), () -> transfer.fetchBlob(withAllSources(blob)))
+    boolean restoreFile(Blob blob, Consumer<String> onUnreachable) {
+        return Tasks.tryAction("Fetching " + blob.name(), () -> transfer.fetchBlob(withAllSources(blob), onUnreachable))
                 || Tasks.tryAction("Rewriting " + blob.name(), () -> storeResidentManifest(blob));
     }
 
@@ -152,8 +152,7 @@ public final class ManifestCache {
         byte[] contents = manifests
                 .findManifest(blob.name())
                 .map(loaded -> node.scheduler().runWork(Scheduler.WorkClass.DISK, loaded.manifest()::toBytes))
-                .filter(bytes ->
-                        bytes.length == blob.size() && Checksums.computeCrc(bytes, 0, bytes.length) == blob.checksum())
+                .filter(blob::matchesContents)
                 .orElseThrow(() -> new ApiException(
                         ErrorCode.UNAVAILABLE, "no resident manifest has the size and checksum of " + blob.name()));
         return store.storeBytes(blob.name(), contents);

@@ -6,8 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.ByteSource;
@@ -16,19 +21,27 @@ import org.gngtree.core.data.ByteSource;
  * Records the running operations of a disk, so that the {@link DiskProbe} detects one that hangs. Copies of cached
  * pages from a memory mapping are not recorded. Thread-safe.
  *
+ * <p>A read cannot be cancelled. While one is overdue, further reads of its file are refused, and after several files those of all files,
+ * so that they block no more threads. The refusal is no {@link IOException}, which would mark the file as damaged.
+ *
  * <p>Timeouts use a clock that only the probe advances. It excludes pauses of the process and the time that probes wait for a slow disk.
  */
 public final class MonitoredDisk implements Disk {
+    private static final String READ = "read";
     private static final long READ_TIMEOUT_SECONDS = DiskProbe.TIMEOUT.toSeconds();
     private static final long WRITE_TIMEOUT_SECONDS = 2 * READ_TIMEOUT_SECONDS;
 
     /** An operation on a new file may have to write all of its bytes, which extend the timeout at this rate. */
     private static final long MIN_WRITE_BYTES_PER_SECOND = 1 << 20;
 
+    private static final int MAX_HUNG_FILE_COUNT = 4;
+
     private final Disk disk;
     private final AtomicLong nextOperationId = new AtomicLong();
     private final AtomicLong clockSeconds = new AtomicLong();
     private final Map<Long, Operation> operationsById = new ConcurrentHashMap<>();
+
+    private volatile Set<String> hungNames = Set.of();
 
     public MonitoredDisk(Disk disk) {
         this.disk = disk;
@@ -40,7 +53,17 @@ public final class MonitoredDisk implements Disk {
 
     /** Adds {@code interval} to the clock, and returns its new value in seconds. */
     long advanceClock(Duration interval) {
-        return clockSeconds.addAndGet(interval.toSeconds());
+        long nowSeconds = clockSeconds.addAndGet(interval.toSeconds());
+        hungNames = operationsById.values().stream()
+                .filter(operation -> operation.type.equals(READ) && operation.isOverdue(nowSeconds))
+                .map(Operation::fileName)
+                .collect(Collectors.toUnmodifiableSet());
+        return nowSeconds;
+    }
+
+    /** Returns the names of the files that had an overdue read when the clock last advanced. */
+    Set<String> listHungFiles() {
+        return hungNames;
     }
 
     /** Returns the oldest running operation that exceeds its timeout when the clock is at {@code nowSeconds}. */
@@ -67,12 +90,26 @@ public final class MonitoredDisk implements Disk {
         try {
             return new MonitoredSource(name, opener.run());
         } finally {
-            operationsById.remove(readId);
+            finishRead(readId);
         }
     }
 
     private long registerRead(String name) {
-        return registerOperation("read", name, READ_TIMEOUT_SECONDS);
+        if (hungNames.contains(name) || hungNames.size() >= MAX_HUNG_FILE_COUNT) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot read " + name + ", because reads of " + new TreeSet<>(hungNames) + " have not finished in "
+                            + READ_TIMEOUT_SECONDS + " s");
+        }
+        return registerOperation(READ, name, READ_TIMEOUT_SECONDS);
+    }
+
+    /** The end of a hung read shows that the disk responds again, so the reads that have queued behind it are not refused. */
+    private void finishRead(long readId) {
+        Operation read = operationsById.remove(readId);
+        if (read != null && hungNames.contains(read.fileName)) {
+            hungNames = Set.of();
+        }
     }
 
     private long registerOperation(String type, String name, long timeoutSeconds) {
@@ -188,7 +225,7 @@ public final class MonitoredDisk implements Disk {
             try {
                 source.readFully(position, destination);
             } finally {
-                operationsById.remove(readId);
+                finishRead(readId);
             }
         }
 
@@ -199,12 +236,12 @@ public final class MonitoredDisk implements Disk {
             AtomicLong readId = new AtomicLong(registerRead(name));
             try {
                 source.visitPieces(position, endPosition, unitSize, (piecePosition, piece) -> {
-                    operationsById.remove(readId.get());
+                    finishRead(readId.get());
                     visitor.visitPiece(piecePosition, piece);
                     readId.set(registerRead(name));
                 });
             } finally {
-                operationsById.remove(readId.get());
+                finishRead(readId.get());
             }
         }
 

@@ -49,9 +49,6 @@ public final class RepairPlanner {
             leadership.initializeReplicaCount();
         }
         ReplicaHealth health = new ReplicaHealth(leadership);
-        leadership
-                .getFetchStallDetector()
-                .recordPendingFetches(health.listPendingFetches(), health::hasConfirmedReplica);
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
         RepairTargets targets = new RepairTargets(health, placement);
@@ -152,12 +149,12 @@ public final class RepairPlanner {
             return blob.replicas();
         }
         List<String> kept = dropSurplusReplicas(placement, viable);
-        List<String> stalled = health.listStalledReplicas(blob);
+        List<String> failed = health.listFailedReplicas(blob);
         // While a zone is missing, the next pass would add a dropped worker again, with a new timeout.
-        return stalled.isEmpty() || placement.isSpread(kept)
+        return failed.isEmpty() || placement.isSpread(kept)
                 ? kept
                 : blob.replicas().stream()
-                        .filter(worker -> kept.contains(worker) || stalled.contains(worker))
+                        .filter(worker -> kept.contains(worker) || failed.contains(worker))
                         .toList();
     }
 

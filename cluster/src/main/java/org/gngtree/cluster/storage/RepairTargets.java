@@ -3,6 +3,7 @@ package org.gngtree.cluster.storage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,11 @@ import org.gngtree.cluster.catalog.Blob;
 final class RepairTargets {
     /** Paces the copies that only improve the spread, so that the first worker of a zone to return does not get them all. */
     private static final int MAX_SPREAD_COPIES_PER_WORKER = 4;
+
+    /** Bounds the replica list of a file whose sources no worker can reach, and so its surplus copies after a partition. */
+    private static final int MAX_FAILED_REPLICA_COUNT = 6;
+    /** Leaves the other attempts for a later loss of a replica. */
+    private static final int MAX_FAILED_SPREAD_COUNT = 3;
 
     private final ReplicaHealth health;
     private final Placement placement;
@@ -51,12 +57,9 @@ final class RepairTargets {
     /** Returns further workers for {@code blob}, which add the zones and replicas that {@code viableReplicas} lack. */
     List<String> assignTargets(Blob blob, List<String> viableReplicas) {
         List<String> holders = new ArrayList<>(viableReplicas);
+        List<String> failedReplicas = health.listFailedReplicas(blob);
         while (true) {
-            Optional<String> target =
-                    placement.isSpread(holders) ? Optional.empty() : findTargetInNewZone(blob, holders);
-            if (target.isEmpty() && holders.size() < placement.getReplicaCount()) {
-                target = findTarget(blob, holders, Set.of(), _ -> true);
-            }
+            Optional<String> target = findNextTarget(blob, holders, failedReplicas);
             if (target.isEmpty()) {
                 return holders.subList(viableReplicas.size(), holders.size());
             }
@@ -81,18 +84,39 @@ final class RepairTargets {
         assignedBytes.put(worker, getAssignedBytes(worker) + blob.size());
     }
 
+    /** A whole zone may be cut off, so the zones of failed replicas are tried last until the file has enough replicas. */
+    private Optional<String> findNextTarget(Blob blob, List<String> holders, List<String> failedReplicas) {
+        if (holders.size() >= placement.getReplicaCount()) {
+            return failedReplicas.size() < MAX_FAILED_SPREAD_COUNT
+                    ? findTargetInNewZone(blob, holders, Set.of())
+                    : Optional.empty();
+        }
+        if (failedReplicas.size() >= MAX_FAILED_REPLICA_COUNT) {
+            return Optional.empty();
+        }
+        Set<String> failedZones = placement.collectZones(failedReplicas);
+        return findTargetInNewZone(blob, holders, failedZones)
+                .or(() -> findTarget(blob, holders, failedZones, _ -> true))
+                .or(() -> failedZones.isEmpty() ? Optional.empty() : findTarget(blob, holders, Set.of(), _ -> true));
+    }
+
     /** A second zone is needed at any cost. A third must not overload the few workers that a failing zone has left. */
-    private Optional<String> findTargetInNewZone(Blob blob, List<String> holders) {
+    private Optional<String> findTargetInNewZone(Blob blob, List<String> holders, Set<String> failedZones) {
+        if (placement.isSpread(holders)) {
+            return Optional.empty();
+        }
         Set<String> holderZones = placement.collectZones(holders);
+        Set<String> excludedZones = new HashSet<>(holderZones);
+        excludedZones.addAll(failedZones);
         if (holderZones.size() < 2) {
-            return findTarget(blob, holders, holderZones, _ -> true);
+            return findTarget(blob, holders, excludedZones, _ -> true);
         }
         boolean isUrgent = holders.size() < placement.getReplicaCount();
         List<String> unlistedHolders = health.listUnlistedHolders(blob);
         return findTarget(
                 blob,
                 holders,
-                holderZones,
+                excludedZones,
                 worker -> getAssignedBytes(worker) < maxWorkerBytes
                         && (isUrgent
                                 || unlistedHolders.contains(worker)

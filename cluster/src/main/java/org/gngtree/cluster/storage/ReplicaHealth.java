@@ -18,13 +18,10 @@ import org.jspecify.annotations.Nullable;
  * takes time linear in the member count. The queries run for every blob of a pass, and therefore avoid streams.
  */
 public final class ReplicaHealth {
-    private static final MemberState UNKNOWN = new MemberState(null, false, true, true, Set.of());
+    private static final MemberState UNKNOWN = new MemberState(null, false, true, true);
 
     /** With a single source, the fault may be the source's, and the other copies of its rows must be kept. */
-    private static final int MIN_STALL_SOURCE_COUNT = 2;
-
-    /** Bounds the replica list of a blob whose sources no worker can reach. */
-    private static final int MAX_STALLED_REPLICA_COUNT = 6;
+    private static final int MIN_SOURCE_COUNT = 2;
 
     private final Catalog catalog;
     private final Map<String, MemberState> states = new HashMap<>();
@@ -40,8 +37,7 @@ public final class ReplicaHealth {
                             heartbeat,
                             member.acceptsData(),
                             leadership.hasHeartbeatTimedOut(name),
-                            leadership.isRepairDue(name),
-                            leadership.getFetchStallDetector().getStalledBlobs(name)));
+                            leadership.isRepairDue(name)));
             if (heartbeat != null) {
                 heartbeat
                         .unlistedBlobs()
@@ -58,22 +54,15 @@ public final class ReplicaHealth {
 
     /** Returns the replicas whose workers have reported the file as present since it was placed. */
     public List<String> listConfirmedReplicas(Blob blob) {
-        List<String> confirmed = new ArrayList<>(blob.replicas().size());
-        for (String worker : blob.replicas()) {
-            Heartbeat heartbeat = getState(worker).heartbeat();
-            if (heartbeat != null
-                    && heartbeat.reconciledRevision() >= blob.placementRevision()
-                    && !heartbeat.missingBlobs().contains(blob.name())) {
-                confirmed.add(worker);
-            }
-        }
-        return confirmed;
+        return listReplicas(blob, ReplicaState.CONFIRMED);
     }
 
     /** Returns the replicas on live workers that have {@code blob} or are able to fetch it, without those that are draining. */
     public List<String> listExpectedHolders(Blob blob) {
+        boolean hasEnoughSources = listConfirmedReplicas(blob).size() >= MIN_SOURCE_COUNT;
         return blob.replicas().stream()
-                .filter(worker -> isAlive(worker) && isViable(worker, blob))
+                .filter(worker ->
+                        isAlive(worker) && (hasEnoughSources ? isViable(worker, blob) : canStore(worker, blob)))
                 .toList();
     }
 
@@ -99,8 +88,13 @@ public final class ReplicaHealth {
 
     /** Returns the index files, and the shard files of release 0.1.0, for which {@link #findRebuildTarget} finds a worker. */
     public List<Blob> listLostShards() {
+        return listRebuildableBlobs(Set.of(BlobKind.INDEX, BlobKind.SHARD));
+    }
+
+    /** Returns the files of {@code kinds} for which {@link #findRebuildTarget} finds a worker. */
+    public List<Blob> listRebuildableBlobs(Set<BlobKind> kinds) {
         return catalog.blobs().values().stream()
-                .filter(blob -> (BlobKind.INDEX.matchesName(blob.name()) || BlobKind.SHARD.matchesName(blob.name()))
+                .filter(blob -> kinds.contains(BlobKind.fromName(blob.name()))
                         && findRebuildTarget(blob).isPresent())
                 .toList();
     }
@@ -126,45 +120,14 @@ public final class ReplicaHealth {
 
     /** Returns whether the listed replica of {@code blob} on {@code worker} exists or can be expected to. */
     boolean isViable(String worker, Blob blob) {
-        MemberState state = getState(worker);
-        return state.acceptsData()
-                && !state.isRepairDue()
-                && (!reportsMissing(worker, blob)
-                        || (hasSpaceFor(worker, blob)
-                                && !listStalledReplicas(blob).contains(worker)));
+        return canStore(worker, blob) && getReplicaState(worker, blob) != ReplicaState.FAILED;
     }
 
-    /** Returns the replicas whose workers fail to fetch {@code blob} from its confirmed replicas, without those that are draining. */
-    List<String> listStalledReplicas(Blob blob) {
-        List<String> stalled = new ArrayList<>();
-        for (String worker : blob.replicas()) {
-            if (getState(worker).stalledBlobs().contains(blob.name())
-                    && stalled.size() < MAX_STALLED_REPLICA_COUNT
-                    && isFetchPending(worker, blob)) {
-                stalled.add(worker);
-            }
-        }
-        return stalled;
-    }
-
-    /** Returns, by worker, the names of the missing blobs whose fetch is expected to succeed. */
-    Map<String, List<String>> listPendingFetches() {
-        Map<String, List<String>> blobNamesByWorker = new HashMap<>();
-        for (Blob blob : catalog.blobs().values()) {
-            for (String worker : blob.replicas()) {
-                if (isFetchPending(worker, blob)) {
-                    blobNamesByWorker
-                            .computeIfAbsent(worker, _ -> new ArrayList<>())
-                            .add(blob.name());
-                }
-            }
-        }
-        return blobNamesByWorker;
-    }
-
-    boolean hasConfirmedReplica(String worker, String blobName) {
-        Blob blob = catalog.blobs().get(blobName);
-        return blob != null && listConfirmedReplicas(blob).contains(worker);
+    /** Returns the replicas whose workers fail to fetch {@code blob}, without those that could not store it anyway. */
+    List<String> listFailedReplicas(Blob blob) {
+        List<String> failed = listReplicas(blob, ReplicaState.FAILED);
+        failed.removeIf(worker -> !canStore(worker, blob));
+        return failed;
     }
 
     boolean isAlive(String worker) {
@@ -204,11 +167,32 @@ public final class ReplicaHealth {
         return heartbeat != null && heartbeat.missingBlobs().contains(blob.name());
     }
 
-    private boolean isFetchPending(String worker, Blob blob) {
-        return reportsMissing(worker, blob)
-                && acceptsData(worker)
-                && hasSpaceFor(worker, blob)
-                && listConfirmedReplicas(blob).size() >= MIN_STALL_SOURCE_COUNT;
+    private boolean canStore(String worker, Blob blob) {
+        MemberState state = getState(worker);
+        return state.acceptsData()
+                && !state.isRepairDue()
+                && (!reportsMissing(worker, blob) || hasSpaceFor(worker, blob));
+    }
+
+    private List<String> listReplicas(Blob blob, ReplicaState state) {
+        List<String> workers = new ArrayList<>(blob.replicas().size());
+        for (String worker : blob.replicas()) {
+            if (getReplicaState(worker, blob) == state) {
+                workers.add(worker);
+            }
+        }
+        return workers;
+    }
+
+    private ReplicaState getReplicaState(String worker, Blob blob) {
+        Heartbeat heartbeat = getState(worker).heartbeat();
+        if (heartbeat == null || heartbeat.reconciledRevision() < blob.getReplicaRevision(worker)) {
+            return ReplicaState.UNREPORTED;
+        }
+        if (!heartbeat.missingBlobs().contains(blob.name())) {
+            return ReplicaState.CONFIRMED;
+        }
+        return heartbeat.failedBlobs().contains(blob.name()) ? ReplicaState.FAILED : ReplicaState.FETCHING;
     }
 
     private MemberState getState(String worker) {
@@ -216,9 +200,5 @@ public final class ReplicaHealth {
     }
 
     private record MemberState(
-            @Nullable Heartbeat heartbeat,
-            boolean acceptsData,
-            boolean hasHeartbeatTimedOut,
-            boolean isRepairDue,
-            Set<String> stalledBlobs) {}
+            @Nullable Heartbeat heartbeat, boolean acceptsData, boolean hasHeartbeatTimedOut, boolean isRepairDue) {}
 }

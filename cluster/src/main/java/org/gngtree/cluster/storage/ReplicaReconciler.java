@@ -2,10 +2,12 @@ package org.gngtree.cluster.storage;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
@@ -37,6 +39,7 @@ public final class ReplicaReconciler {
     private final OrphanedFiles orphans;
     private final GarbageCollector collector;
     private final ReplicaMerger merger;
+    private final FetchFailures fetchFailures;
     private long reconciledChangeCount = -1;
     private volatile Heartbeat report;
     private volatile Assignment assignment = new Assignment(Map.of(), List.of());
@@ -55,8 +58,9 @@ public final class ReplicaReconciler {
         this.diskProbe = diskProbe;
         this.orphans = orphans;
         this.collector = new GarbageCollector(node, store, orphans);
+        this.fetchFailures = new FetchFailures(node.scheduler());
         this.merger = new ReplicaMerger(node, store, transfer);
-        this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), 0, null);
+        this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), Set.of(), 0, null);
     }
 
     public void start() {
@@ -108,6 +112,7 @@ public final class ReplicaReconciler {
                 store.getVolumeId(),
                 catalog.revision(),
                 missingBlobs,
+                fetchFailures.selectFailedNames(missingBlobs),
                 unlistedBlobs,
                 collector.getUnreleasedFileCount(),
                 orphans.createReport());
@@ -154,16 +159,25 @@ public final class ReplicaReconciler {
             if (blob == null || store.hasBlob(blob)) {
                 return false;
             }
-            if (isBroadcast(name)) {
-                return manifests.restoreFile(blob);
-            }
-            if (!blob.replicas().contains(node.getName())) {
-                return false;
-            }
-            return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(blob))
-                    || (BlobKind.LABELS.matchesName(name)
-                            && Tasks.tryAction("Merging " + name, () -> merger.mergeReplicas(blob)));
+            List<String> unreachableSources = new ArrayList<>();
+            boolean isFetched = fetchBlob(blob, unreachableSources::add);
+            unreachableSources.removeIf(node.catalogClient()::hasHeartbeatTimedOut);
+            fetchFailures.recordAttempt(name, isFetched, !unreachableSources.isEmpty());
+            return isFetched;
         });
+    }
+
+    private boolean fetchBlob(Blob blob, Consumer<String> onUnreachable) {
+        String name = blob.name();
+        if (isBroadcast(name)) {
+            return manifests.restoreFile(blob, onUnreachable);
+        }
+        if (!blob.replicas().contains(node.getName())) {
+            return false;
+        }
+        return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(blob, onUnreachable))
+                || (BlobKind.LABELS.matchesName(name)
+                        && Tasks.tryAction("Merging " + name, () -> merger.mergeReplicas(blob)));
     }
 
     private static boolean isBroadcast(String name) {

@@ -113,7 +113,7 @@ public final class TemporaryFile implements AutoCloseable {
             intactFiles.addFile(name);
             return true;
         });
-        return new Blob(name, size, (int) checksum.getValue(), List.of(), 0);
+        return new Blob(name, size, (int) checksum.getValue(), List.of());
     }
 
     /** Reads the bytes written so far from the device, and discards them. */

@@ -85,6 +85,6 @@ final class CatalogFixture {
     }
 
     private static Blob createBlob(String name) {
-        return new Blob(name, 1, 0, List.of(), 0);
+        return new Blob(name, 1, 0, List.of());
     }
 }

@@ -181,6 +181,6 @@ class CatalogTest {
     }
 
     private static Blob createBlob(String name) {
-        return new Blob(name, 1, 0, List.of("w"), 0);
+        return new Blob(name, 1, 0, List.of("w"));
     }
 }

@@ -84,7 +84,7 @@ class FailureDetectorTest {
             nanoTime += Duration.ofSeconds(1).toNanos();
             MEMBERS.subList(0, senderCount)
                     .forEach(name -> detector.recordHeartbeat(
-                            new Heartbeat(name, 0, 0, 0, Set.of(), Set.of(), 0, null), nanoTime));
+                            new Heartbeat(name, 0, 0, 0, Set.of(), Set.of(), Set.of(), 0, null), nanoTime));
             detector.checkTimeouts(MEMBERS, nanoTime);
         }
     }

@@ -12,9 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -32,13 +35,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlobStoreTest {
     private static final byte[] CONTENTS = new FileHeader("shard", 2, "id").toBytes();
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
     private final SystemScheduler scheduler = new SystemScheduler();
+    private final Set<String> hungNames = ConcurrentHashMap.newKeySet();
+    private final Semaphore startedHungReads = new Semaphore(0);
+    private final CompletableFuture<Boolean> diskRecovery = new CompletableFuture<>();
+    private MonitoredDisk monitoredDisk;
     private BlobStore store;
     private Blob blob;
     private Runnable syncListener = () -> {};
@@ -51,18 +57,24 @@ class BlobStoreTest {
                     if (method.getName().equals("syncDirectory")) {
                         syncListener.run();
                     }
+                    if (method.getName().startsWith("open") && hungNames.contains((String) arguments[0])) {
+                        startedHungReads.release();
+                        diskRecovery.join();
+                    }
                     try {
                         return method.invoke(disk, arguments);
                     } catch (InvocationTargetException error) {
                         throw error.getCause();
                     }
                 });
-        store = new BlobStore("worker", observedDisk, scheduler, 0);
+        monitoredDisk = new MonitoredDisk(observedDisk);
+        store = new BlobStore("worker", monitoredDisk, scheduler, 0);
         blob = store.storeBytes(new BuildKey(1, 1).getShardName(0), CONTENTS);
     }
 
     @AfterEach
     void closeScheduler() {
+        diskRecovery.complete(true);
         scheduler.close();
     }
 
@@ -73,9 +85,20 @@ class BlobStoreTest {
     }
 
     @Test
-    @ExpectedToFail("K238: hung reads of two files block all background threads")
     void hungReadsOfTwoFilesLeaveAThreadForOtherFiles() {
         checkReadDuringHungReads(Scheduler.WorkClass.BACKGROUND, 2);
+    }
+
+    @Test
+    void hungReadsOfManyFilesMakeTheDiskRefuseReadsUntilTheyEnd() {
+        List<Future<Boolean>> hungReads = startOverdueReads(Scheduler.WorkClass.DISK, 4);
+
+        assertThatThrownBy(() -> store.readBlob(blob.name(), Scheduler.WorkClass.DISK, _ -> true))
+                .hasMessageContaining("have not finished in 30 s");
+
+        assertThat(store.hasBlob(blob)).isTrue();
+        recoverDisk(hungReads);
+        assertThat(store.checkBlob(blob, Scheduler.WorkClass.DISK)).isTrue();
     }
 
     @Test
@@ -134,32 +157,48 @@ class BlobStoreTest {
         assertThat(store.hasBlob(blob)).isTrue();
     }
 
-    /** Each of {@code hungFileCount} files gets more reads than any pool has threads. */
     private void checkReadDuringHungReads(Scheduler.WorkClass workClass, int hungFileCount) {
-        List<Blob> hungBlobs = IntStream.rangeClosed(1, hungFileCount)
-                .mapToObj(index -> store.storeBytes(new BuildKey(1, 1).getShardName(index), CONTENTS))
-                .toList();
-        CompletableFuture<Boolean> diskRecovery = new CompletableFuture<>();
-        List<Future<Boolean>> hungReads = new ArrayList<>();
-        try {
-            for (Blob hungBlob : hungBlobs) {
-                for (int index = 0; index < scheduler.getCoreCount() + 16; index++) {
-                    FutureTask<Boolean> read = new FutureTask<>(
-                            () -> store.readBlob(hungBlob.name(), workClass, _ -> diskRecovery.join()));
-                    hungReads.add(read);
-                    Thread thread = Thread.startVirtualThread(read);
-                    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
-                        Thread.onSpinWait();
-                    }
-                }
-            }
-            assertThat(new Tasks(scheduler).forkTask(() -> store.checkBlob(blob, workClass)))
-                    .succeedsWithin(READ_TIMEOUT)
-                    .isEqualTo(true);
-        } finally {
-            diskRecovery.complete(true);
+        List<Future<Boolean>> hungReads = startOverdueReads(workClass, hungFileCount);
+
+        assertThat(new Tasks(scheduler).forkTask(() -> store.checkBlob(blob, workClass)))
+                .succeedsWithin(READ_TIMEOUT)
+                .isEqualTo(true);
+        for (String name : hungNames) {
+            assertThatThrownBy(() -> store.readBlob(name, workClass, _ -> true))
+                    .hasMessageContaining("have not finished");
+            assertThat(store.isIntact(name)).isTrue();
         }
+        recoverDisk(hungReads);
+    }
+
+    /** Each of {@code hungFileCount} files gets one running read, and then more reads than any pool has threads. */
+    private List<Future<Boolean>> startOverdueReads(Scheduler.WorkClass workClass, int hungFileCount) {
+        IntStream.rangeClosed(1, hungFileCount)
+                .forEach(index -> hungNames.add(store.storeBytes(new BuildKey(1, 1).getShardName(index), CONTENTS)
+                        .name()));
+        List<Future<Boolean>> hungReads = new ArrayList<>();
+        hungNames.forEach(name -> hungReads.add(startRead(name, workClass)));
+        startedHungReads.acquireUninterruptibly(hungFileCount);
+        for (int index = 0; index < scheduler.getCoreCount() + 16; index++) {
+            hungNames.forEach(name -> hungReads.add(startRead(name, workClass)));
+        }
+        monitoredDisk.advanceClock(DiskProbe.TIMEOUT.plusSeconds(1));
+        return hungReads;
+    }
+
+    private Future<Boolean> startRead(String name, Scheduler.WorkClass workClass) {
+        FutureTask<Boolean> read = new FutureTask<>(() -> store.readBlob(name, workClass, _ -> true));
+        Thread thread = Thread.startVirtualThread(read);
+        while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+        return read;
+    }
+
+    private void recoverDisk(List<Future<Boolean>> hungReads) {
+        diskRecovery.complete(true);
         assertThat(hungReads).allSatisfy(read -> assertThat(read).succeedsWithin(READ_TIMEOUT));
+        monitoredDisk.advanceClock(Duration.ZERO);
     }
 
     private void checkHeader(FileHeader expected) {

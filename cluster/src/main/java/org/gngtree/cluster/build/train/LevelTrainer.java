@@ -37,7 +37,7 @@ public final class LevelTrainer {
     }
 
     /** Returns {@code tree} with its open nodes split. */
-    UpperTree addLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
+    public UpperTree addLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
         workspace.getValues().broadcastOpenNodes(job, tree);
         Map<Integer, TrainedNode> trainedNodes = new TreeMap<>();
         for (TrainingPlan plan : List.of(statisticsExchange, sampleGathering)) {

@@ -6,6 +6,7 @@ import org.gngtree.cluster.build.workspace.ProgressReporter;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildPhase;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.core.tree.UpperTree;
@@ -52,14 +53,16 @@ public final class UpperTreeGrower {
 
     private UpperTree restoreOrCreateTree() {
         Build build = leadership.getCatalog().requireBuild(job.key().id());
-        return checkpoints.tryLoadTree(build).orElseGet(() -> createRoot(build));
+        return checkpoints.tryLoadTree(build).orElseGet(() -> createRoot(leadership.getCatalog(), job, workspace));
     }
 
-    private UpperTree createRoot(Build build) {
+    /** Returns the upper tree of {@code job} before its first level. */
+    public static UpperTree createRoot(Catalog catalog, BuildJob job, Workspace workspace) {
+        Build build = catalog.requireBuild(job.key().id());
         long rowCount = build.specification().rowCount();
 
         // The range is that of the rows that exist, as in a local build, so the digest does not depend on removed rows.
-        List<Chunk> input = leadership.getCatalog().getInput(job.key().id());
+        List<Chunk> input = catalog.getInput(job.key().id());
         return UpperTree.createRoot(
                 workspace.getInput().parameters(),
                 workspace.getInput().dimension(),

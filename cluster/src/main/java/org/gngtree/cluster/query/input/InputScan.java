@@ -85,14 +85,17 @@ public final class InputScan {
                         + 2L * Double.BYTES * dimension)
                 .sum();
         try (var _ = node.memory().reserveBytes(MemoryPool.BACKGROUND_SEARCHES, scanBytes)) {
-            List<Hits> hits = ChunkReader.readChunk(store, chunk, dimension, reader -> {
-                List<FullScan> scans = queries.stream().map(FullScan::new).toList();
-                reader.forEachBlock(0, chunk.rowCount(), rows -> {
-                    checkActive.run();
-                    scans.forEach(scan -> scan.addRows(rows));
-                });
-                return scans.stream().map(FullScan::getHits).toList();
-            });
+            List<Hits> hits = store.runAbandonableRead(checkNotAbandoned ->
+                    ChunkReader.readChunk(store, chunk, dimension, reader -> {
+                        List<FullScan> scans =
+                                queries.stream().map(FullScan::new).toList();
+                        reader.forEachBlock(0, chunk.rowCount(), rows -> {
+                            checkActive.run();
+                            checkNotAbandoned.run();
+                            scans.forEach(scan -> scan.addRows(rows));
+                        });
+                        return scans.stream().map(FullScan::getHits).toList();
+                    }));
             memory.addBytes(hits.stream().mapToLong(part -> part.ids().length).sum() * HitAccumulator.BYTES_PER_HIT);
             return hits;
         }
