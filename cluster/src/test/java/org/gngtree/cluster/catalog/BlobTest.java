@@ -13,7 +13,7 @@ class BlobTest {
         Blob blob = changeReplicas(changeReplicas(LISTED, 20, "a", "c"), 30, "a", "c", "b");
 
         assertThat(blob.replicas()).map(blob::getReplicaRevision).containsExactly(10L, 20L, 30L);
-        assertThat(CatalogFormat.decodeValue(CatalogFormat.encodeValue(blob), Blob.class))
+        assertThat(CatalogFormat.decodeValue(CatalogFormat.encodeValue(blob, 1), Blob.class))
                 .isEqualTo(blob);
     }
 
@@ -30,7 +30,7 @@ class BlobTest {
 
     @Test
     void allReplicasOfFormat5HaveItsPlacementRevision() {
-        byte[] stored = CatalogFormat.encodeValue(new BlobOfFormat5(LISTED.name(), 1, 2, LISTED.replicas(), 10));
+        byte[] stored = CatalogFormat.encodeValue(new BlobOfFormat5(LISTED.name(), 1, 2, LISTED.replicas(), 10), 1);
         stored[0] = 5;
 
         assertThat(CatalogFormat.decodeValue(stored, Blob.class)).isEqualTo(LISTED);
