@@ -24,6 +24,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [release-runs](release-runs.md) | The cluster figures of release 0.1.0 |
 | | [rebuild-under-load](rebuild-under-load.md) | A reservation for builds, later hedges, and fewer transfers in flight |
 | | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
+| | [id-gaps](id-gaps.md) | Runs of ids in chunk files, their repair, and a payload per row |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
@@ -34,6 +35,8 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [cold-scan](cold-scan.md) | Planes within subtrees, nibble planes, and leaf hyperboxes in columns |
 | | [row-prefetch](row-prefetch.md) | Concurrent row reads, and keeping cell files cached |
 | | [processor-shares](processor-shares.md) | Sharing cores among searches and builds, and three causes of collapse |
+| | [row-masks](row-masks.md) | Excluding rows before they can tighten a bound |
+| | [index-format-2](index-format-2.md) | One planned format for attribute frames, streamed subtrees and kept codebooks |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [lost-input](lost-input.md) | Restoring lost chunks, and checking the input before a deletion |
