@@ -55,7 +55,7 @@ final class OrphanCommands {
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (GngTreeClient client = connection.createClient()) {
-            console.printResult(new OrphanExport(client, outputDirectory)
+            console.printResult(new OrphanExport(client::readOrphanedRows, outputDirectory)
                     .exportFiles(selectFiles(client.listOrphanedFiles(), ownerId)));
         }
     }

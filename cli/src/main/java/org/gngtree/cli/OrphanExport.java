@@ -30,15 +30,15 @@ final class OrphanExport {
     private static final Set<String> VECTOR_KINDS = Set.of("chunk", "partial", "rows");
     private static final Set<String> COLUMN_KINDS = Set.of("labels");
 
-    private final OrphanApi api;
+    private final PageReader reader;
     private final Path outputDirectory;
     private final List<String> unmatchedNames = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
     private int fileCount;
     private long rowCount;
 
-    OrphanExport(OrphanApi api, Path outputDirectory) {
-        this.api = api;
+    OrphanExport(PageReader reader, Path outputDirectory) {
+        this.reader = reader;
         this.outputDirectory = outputDirectory;
     }
 
@@ -143,33 +143,42 @@ final class OrphanExport {
             List<String> unmatchedFiles,
             List<String> unreachableNodes) {}
 
-    /** Reads the rows of a file in ascending order, each page from the first copy that is intact there. */
+    /** See {@link OrphanApi#readOrphanedRows}. */
+    @FunctionalInterface
+    interface PageReader {
+        OrphanedRows readRows(String nodeName, String fileName, int firstRow);
+    }
+
+    /** Reads the rows of a file in ascending order, and moves to the next copy when a page is unreadable. */
     private final class RowCursor {
         private final OrphanedFile file;
         private OrphanedRows page;
         private int firstRow;
+        private int nodeIndex;
 
         RowCursor(OrphanedFile file) {
             this.file = file;
-            page = fetchPage(0);
+            page = fetchPage();
         }
 
         OrphanedRows.Row readRow(int row) {
             if (row == firstRow + page.rows().size()) {
                 firstRow = row;
-                page = fetchPage(0);
+                page = fetchPage();
             }
             return page.rows().get(row - firstRow);
         }
 
-        private OrphanedRows fetchPage(int nodeIndex) {
-            try {
-                return api.readOrphanedRows(file.nodes().get(nodeIndex), file.name(), firstRow);
-            } catch (ApiException error) {
-                if (nodeIndex + 1 == file.nodes().size()) {
-                    throw error;
+        private OrphanedRows fetchPage() {
+            for (int attemptCount = 1; ; attemptCount++) {
+                try {
+                    return reader.readRows(file.nodes().get(nodeIndex), file.name(), firstRow);
+                } catch (ApiException error) {
+                    if (attemptCount == file.nodes().size()) {
+                        throw error;
+                    }
+                    nodeIndex = (nodeIndex + 1) % file.nodes().size();
                 }
-                return fetchPage(nodeIndex + 1);
             }
         }
     }

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -67,7 +66,7 @@ public final class ManifestRebuilder {
     /** Stores each lost manifest on some workers. Its replicas then fetch it from there. */
     public void rebuildLostManifests() {
         ReplicaHealth health = new ReplicaHealth(leadership);
-        List<Blob> lostManifests = health.listRebuildableBlobs(Set.of(BlobKind.MANIFEST));
+        List<Blob> lostManifests = health.listRebuildableBlobs(BlobKind.Replication.BROADCAST);
         losses.keySet().retainAll(lostManifests.stream().map(Blob::name).toList());
         for (Blob blob : lostManifests) {
             Loss loss = losses.computeIfAbsent(

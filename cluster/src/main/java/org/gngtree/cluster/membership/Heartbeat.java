@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.OrphanReport;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ public record Heartbeat(
 
     /** Limits the leader to about 330 heartbeats per second. See journal/control-plane-scale.md. */
     private static final Duration INTERVAL_PER_MEMBER = Duration.ofMillis(3);
+
+    /** Returns {@link #reconciledRevision}, or -1 if that belongs to another history than {@code catalog}. */
+    public long findReconciledRevision(Catalog catalog) {
+        return catalog.findHistoryId().equals(orphans == null ? "" : orphans.historyId()) ? reconciledRevision : -1;
+    }
 
     /** Returns the pause between two heartbeats of a worker in a cluster of {@code memberCount} nodes. */
     public static Duration getInterval(int memberCount) {

@@ -18,6 +18,7 @@ import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.QuorumRead;
 import org.gngtree.cluster.membership.ThroughputProbe;
+import org.gngtree.cluster.migration.ShardConversions;
 import org.gngtree.cluster.migration.ShardConverter;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.monitor.QueryStatisticsCollector;
@@ -46,6 +47,7 @@ import org.gngtree.cluster.schedule.ClusterClock;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.Conversions;
 import org.gngtree.cluster.storage.DiskProbe;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.cluster.storage.MonitoredDisk;
@@ -104,7 +106,8 @@ public final class ClusterNode {
         OrphanedFiles orphans = new OrphanedFiles(disk, runtime.scheduler(), store);
         OrphanService orphanService = new OrphanService(node, store, orphans);
         orphanDrainer = new OrphanDrainer(node, store, transfer, replicator, orphans, orphanService);
-        reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe, orphans);
+        Conversions conversions = new ShardConversions();
+        reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe, orphans, conversions);
         catalogReader = new CatalogReader(node);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
         rowPreloader = new RowPreloader(node, store, shardRoles);
@@ -119,7 +122,7 @@ public final class ClusterNode {
         ColumnFileStore columnStore = new ColumnFileStore(node, store, replicator);
         columnStore.registerHandlers();
         new ShardConverter(node, store, transfer, manifests).registerHandlers();
-        new SurvivingRows(node, store, transfer, shards).registerHandlers();
+        new SurvivingRows(node, store, transfer, shards, conversions).registerHandlers();
         new ChunkRestorer(node, store).registerHandlers();
 
         new SearchService(node, store, shards, manifests, rows).registerHandlers();

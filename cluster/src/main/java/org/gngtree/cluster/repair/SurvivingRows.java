@@ -24,11 +24,11 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.Conversions;
 import org.gngtree.cluster.storage.ZeroFillingSource;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.migration.ShardFileReader;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.rows.RowFileFormat;
 import org.gngtree.core.rows.RowFileIds;
@@ -36,11 +36,10 @@ import org.gngtree.core.shard.ChunkFile;
 import org.gngtree.core.shard.DamagedIndex;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.tree.Subtree;
 
 /**
  * Serves the rows of a lost chunk that this worker has in other files: damaged replicas, partial chunks, row files with the
- * ids of their index files or else their own, and shard files of release 0.1.0. The catalog need not list those files. A block that fails its
+ * ids of their index files or else their own, and the sources of {@link Conversions}. The catalog need not list those files. A block that fails its
  * checksum is skipped. So is an unreadable one, but the reply says so and any other error fails the call, so that the file is kept and
  * read again.
  */
@@ -61,12 +60,15 @@ public final class SurvivingRows {
     private final BlobStore store;
     private final BlobTransfer transfer;
     private final ShardCache shards;
+    private final Conversions conversions;
 
-    public SurvivingRows(NodeContext node, BlobStore store, BlobTransfer transfer, ShardCache shards) {
+    public SurvivingRows(
+            NodeContext node, BlobStore store, BlobTransfer transfer, ShardCache shards, Conversions conversions) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
         this.shards = shards;
+        this.conversions = conversions;
     }
 
     public void registerHandlers() {
@@ -98,9 +100,11 @@ public final class SurvivingRows {
         if (BlobKind.ROWS.matchesName(name)) {
             return readRowFile(name, page);
         }
-        return BlobKind.SHARD.matchesName(name)
-                ? store.readBlob(name, Scheduler.WorkClass.BACKGROUND, page::readShardFile)
-                : readDamagedFile(name, page::readChunkFile);
+        return conversions
+                .findRowReader(name)
+                .map(reader -> store.readBlob(
+                        name, Scheduler.WorkClass.BACKGROUND, source -> page.addBlocks(reader.readFile(source))))
+                .orElseGet(() -> readDamagedFile(name, page::readChunkFile));
     }
 
     /** Prefers the ids of the index file, with which damage to the row file's first frame or ids costs no row. */
@@ -202,12 +206,12 @@ public final class SurvivingRows {
             return ids.getShape();
         }
 
-        /** A shard file can only be decoded as a whole, so it yields one page of any size. */
-        Page readShardFile(ByteSource source) throws IOException {
-            for (Subtree subtree : ShardFileReader.readSubtrees(source, request.fileName)) {
-                IntStream.range(0, subtree.rows().getRowCount())
-                        .filter(row -> lost.containsId(subtree.rows().getIds()[row]))
-                        .forEach(row -> rows.addRow(subtree.rows(), row));
+        /** Takes the rows of a file that can only be decoded as a whole, and so yields one page of any size. */
+        Page addBlocks(List<RowBlock> blocks) {
+            for (RowBlock block : blocks) {
+                IntStream.range(0, block.getRowCount())
+                        .filter(row -> lost.containsId(block.getIds()[row]))
+                        .forEach(row -> rows.addRow(block, row));
             }
             return this;
         }

@@ -39,16 +39,18 @@ final class GarbageCollector {
     private final NodeContext node;
     private final BlobStore store;
     private final OrphanedFiles orphans;
+    private final Conversions conversions;
     /** The unreferenced files, and the referenced ones that a drain has checked. */
     private Map<String, Garbage> garbage = Map.of();
 
     private @Nullable RunningCheck runningCheck;
     private int unreleasedFileCount;
 
-    GarbageCollector(NodeContext node, BlobStore store, OrphanedFiles orphans) {
+    GarbageCollector(NodeContext node, BlobStore store, OrphanedFiles orphans, Conversions conversions) {
         this.node = node;
         this.store = store;
         this.orphans = orphans;
+        this.conversions = conversions;
     }
 
     /** Returns whether a file awaits its deletion, a check or a marker. */
@@ -147,22 +149,11 @@ final class GarbageCollector {
         BlobKind.Replication replication = BlobKind.fromName(name).getReplication();
         Blob blob = OrphanedFiles.findListedBlob(catalog, name);
         return catalog.isOwnerActive(BlobNames.getOwnerId(name))
-                || isUncommittedConversion(catalog, name)
+                || conversions.isUncommittedOutput(catalog, name)
                 || (blob != null
                         && (replication == BlobKind.Replication.BROADCAST
                                 || (blob.replicas().isEmpty() && store.hasBlob(blob))
                                 || blob.replicas().contains(node.getName())));
-    }
-
-    private static boolean isUncommittedConversion(Catalog catalog, String name) {
-        return (BlobKind.INDEX.matchesName(name) || BlobKind.ROWS.matchesName(name))
-                && catalog.blobs().containsKey(BlobNames.getSiblingName(name, BlobKind.SHARD));
-    }
-
-    /** No query reads such a file, so it needs no deletion delay. */
-    private static boolean isConvertedShard(Catalog catalog, String name) {
-        return BlobKind.SHARD.matchesName(name)
-                && catalog.blobs().containsKey(BlobNames.getSiblingName(name, BlobKind.INDEX));
     }
 
     private static boolean wasNeverPublished(Catalog catalog, String name) {
@@ -195,7 +186,7 @@ final class GarbageCollector {
 
         void scheduleDeletion(Catalog catalog) {
             if (dueNanoTime == null) {
-                boolean hasNoReaders = wasNeverPublished(catalog, name) || isConvertedShard(catalog, name);
+                boolean hasNoReaders = wasNeverPublished(catalog, name) || conversions.isConverted(catalog, name);
                 dueNanoTime = node.scheduler().getNanoTime() + (hasNoReaders ? 0 : DELETION_DELAY.toNanos());
                 isReleasedWhenDue = duplicatesNoInput(catalog);
                 isReleased |= isReleasedWhenDue;

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * takes time linear in the member count. The queries run for every blob of a pass, and therefore avoid streams.
  */
 public final class ReplicaHealth {
-    private static final MemberState UNKNOWN = new MemberState(null, false, true, true);
+    private static final MemberState UNKNOWN = new MemberState(null, -1, false, true, true);
 
     /** With a single source, the fault may be the source's, and the other copies of its rows must be kept. */
     private static final int MIN_SOURCE_COUNT = 2;
@@ -35,6 +34,7 @@ public final class ReplicaHealth {
                     name,
                     new MemberState(
                             heartbeat,
+                            heartbeat == null ? -1 : heartbeat.findReconciledRevision(catalog),
                             member.acceptsData(),
                             leadership.hasHeartbeatTimedOut(name),
                             leadership.isRepairDue(name)));
@@ -86,15 +86,15 @@ public final class ReplicaHealth {
         return blob.replicas().stream().allMatch(worker -> reportsMissing(worker, blob));
     }
 
-    /** Returns the index files, and the shard files of release 0.1.0, for which {@link #findRebuildTarget} finds a worker. */
+    /** Returns the files of shards for which {@link #findRebuildTarget} finds a worker. */
     public List<Blob> listLostShards() {
-        return listRebuildableBlobs(Set.of(BlobKind.INDEX, BlobKind.SHARD));
+        return listRebuildableBlobs(BlobKind.Replication.RECOMPUTABLE);
     }
 
-    /** Returns the files of {@code kinds} for which {@link #findRebuildTarget} finds a worker. */
-    public List<Blob> listRebuildableBlobs(Set<BlobKind> kinds) {
+    /** Returns the files with {@code replication} for which {@link #findRebuildTarget} finds a worker. */
+    public List<Blob> listRebuildableBlobs(BlobKind.Replication replication) {
         return catalog.blobs().values().stream()
-                .filter(blob -> kinds.contains(BlobKind.fromName(blob.name()))
+                .filter(blob -> BlobKind.fromName(blob.name()).getReplication() == replication
                         && findRebuildTarget(blob).isPresent())
                 .toList();
     }
@@ -186,7 +186,7 @@ public final class ReplicaHealth {
 
     private ReplicaState getReplicaState(String worker, Blob blob) {
         Heartbeat heartbeat = getState(worker).heartbeat();
-        if (heartbeat == null || heartbeat.reconciledRevision() < blob.getReplicaRevision(worker)) {
+        if (heartbeat == null || getState(worker).reconciledRevision() < blob.getReplicaRevision(worker)) {
             return ReplicaState.UNREPORTED;
         }
         if (!heartbeat.missingBlobs().contains(blob.name())) {
@@ -200,5 +200,9 @@ public final class ReplicaHealth {
     }
 
     private record MemberState(
-            @Nullable Heartbeat heartbeat, boolean acceptsData, boolean hasHeartbeatTimedOut, boolean isRepairDue) {}
+            @Nullable Heartbeat heartbeat,
+            long reconciledRevision,
+            boolean acceptsData,
+            boolean hasHeartbeatTimedOut,
+            boolean isRepairDue) {}
 }

@@ -50,14 +50,15 @@ public final class ReplicaReconciler {
             BlobTransfer transfer,
             ManifestCache manifests,
             DiskProbe diskProbe,
-            OrphanedFiles orphans) {
+            OrphanedFiles orphans,
+            Conversions conversions) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
         this.manifests = manifests;
         this.diskProbe = diskProbe;
         this.orphans = orphans;
-        this.collector = new GarbageCollector(node, store, orphans);
+        this.collector = new GarbageCollector(node, store, orphans, conversions);
         this.fetchFailures = new FetchFailures(node.scheduler());
         this.merger = new ReplicaMerger(node, store, transfer);
         this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), Set.of(), 0, null);
