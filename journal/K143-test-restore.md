@@ -46,6 +46,8 @@ Without TLS, a replaced worker that reaches only a leader which its file lacks i
 
 ## Nodes keep the files of the lost commands
 
+This rule lost data, and [another](K254-orphaned-files.md) has replaced it.
+
 Admission cannot exclude the copy, so the fifth fix makes its recovery reversible. `BeginEpoch` records the ids that the recovered history skips, and the imports that were open
 (`SupersededOwners`). Nodes keep the chunks, labels and manifests of those ids in place. A forced recovery of the superseded log lists them again, and its index files are rebuilt.
 This also covers [K37](K37-abandoned-forced-recovery.md) and any recovery of the wrong coordinator.
@@ -65,4 +67,4 @@ One more field in catalog format 5.
 
 **What remains.** The original still stops or answers from the copy's catalog until the operator undoes the recovery. What is deleted through that catalog meanwhile is deleted on the original's workers.
 
-**Test.** `SupersededFilesTest`.
+**Test.** `OrphanedFilesTest`.

@@ -1,4 +1,4 @@
-# K238: hung reads of several files exhaust a thread pool (open)
+# K238: hung reads of several files exhaust a thread pool
 
 **Found by** a model, while it fixed [K237](K237-hung-reads-exhaust-pools.md).
 
@@ -14,6 +14,16 @@ A wait that ends at cancellation was not tried.
 
 **Attempt.** K237's limit per file passes the test with one hung file, and fails it with two. A lower limit only raises the number of files, and leaves cores idle while one chunk is read.
 
-**Not tried.** Replacing the thread of each overdue read, and refusing new reads of its file. Callers of `BlobStore.checkBlob` would take that refusal for damage, so it needs its own error.
+**Fix.** `MonitoredDisk` already finds the reads that exceed 30 s. It now refuses further reads of those files, and of all files once four hang, with an error that marks no damage. This covers open files and search threads too,
+and replaces `FileReadLimiter`. Meanwhile `BlobStore` runs the remaining reads on one thread each, since hung ones may hold a whole pool. A scan stops waiting for its read and releases its memory.
 
-**Tests.** `BlobStoreTest.hungReadsOfTwoFilesLeaveAThreadForOtherFiles` and `FailedDiskTest.radiusScansOfOneHungChunkLeaveMemoryForOtherScans` are expected to fail.
+| Rejected | Reason |
+|---|---|
+| Refuse all I/O at the first overdue read | Two existing tests require that the worker scans and scrubs its other files, which may be last replicas |
+| Replace each blocked thread | The reads of the hung file that queued during the first 30 s would block the replacements |
+| Let every caller stop waiting | A late read could write into a pooled buffer that has another owner by then. A scan shares no buffer with its caller |
+
+**Cost.** The limiter acted at once. Now one hung file can block a pool until its read is overdue, and work that queued meanwhile stays blocked. If reads hold all 16 disk threads, the probe
+hangs too, and the worker's last replicas give 503, which the limiter had prevented for one file. The measured 1,000,000-row case was not repeated on real processes.
+
+**Tests.** `BlobStoreTest.hungReadsOfTwoFilesLeaveAThreadForOtherFiles`, whose hang moved from the reader into the disk so that it can become overdue, and `FailedDiskTest.radiusScansOfOneHungChunkLeaveMemoryForOtherScans`.

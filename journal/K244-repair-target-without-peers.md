@@ -1,6 +1,6 @@
 # K244: a live worker that could not reach its peers stalled repair
 
-**Found by** an independent model tester (core). **Fixed, except for a file with one replica and for a partitioned zone.**
+**Found by** an independent model tester (core). **Fixed.** This entry describes the first, partial fix. [Reports of failed fetches](replica-states.md) have replaced it.
 
 **Symptom.** One worker reached the coordinator but no other worker. The files assigned to it stayed under-replicated, and no worker deleted a retired version's row files.
 In the simulation, a drain never ended either, and a lost chunk was not restored if that worker was its first replica.
@@ -22,9 +22,9 @@ another worker, and the deletion of row files does not wait for it. As before, a
 **Regression,** found by an independent model tester (cluster). After a healed partition, the failure count kept selecting a restorer that was no replica of the partial chunk. Each attempt then added a replica, which made
 the others unconfirmed, so no row file was released and a drain never ended. The count now returns to 0 once a connected restorer is the first candidate.
 
-**A partitioned zone (open),** found by an independent model tester (cluster). The workers of one zone reached the coordinator and each other, but no other worker, and one of the four died. Its files stayed at two copies for 200 s,
+**A partitioned zone,** found by an independent model tester (cluster). The workers of one zone reached the coordinator and each other, but no other worker, and one of the four died. Its files stayed at two copies for 200 s,
 and had six after the partition healed. The stall detection is not enough here: `RepairTargets.findTargetInNewZone` prefers the missing zone even if the file has stalled replicas there, so repair tries one of its workers per minute.
 With eight workers in the zone, the files stayed at two copies for all 510 s, and had nine afterwards: by the code, the seventh target never counts as stalled, so no other zone is tried.
 All targets stay listed and fetch later, so the surplus copies are a cost of this fix. Not tried: excluding a zone in which the file has a stalled replica.
 
-**Tests.** `UnreachablePeersTest`. Its `lastReplicaIsCopiedAlthoughBothTargetsAreIsolated` and `thirdReplicaIsCopiedOutsideAPartitionedZone` are expected to fail.
+**Tests.** `UnreachablePeersTest`. Its `lastReplicaIsCopiedAlthoughBothTargetsAreIsolated` and `thirdReplicaIsCopiedOutsideAPartitionedZone` failed with the first fix.

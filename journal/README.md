@@ -41,6 +41,8 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [lost-input](lost-input.md) | Restoring lost chunks, and checking the input before a deletion |
 | | [zone-spread](zone-spread.md) | One zone per replica, and the choice of repair targets |
+| | [replica-states](replica-states.md) | A revision per replica, and reports of failed fetches |
+| | [K254-orphaned-files](K254-orphaned-files.md) | Keeping the files that a restored or recovered catalog lacks |
 | | [heartbeat-overload](heartbeat-overload.md) | Polling late heartbeats, and batching the commits of a conversion |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
