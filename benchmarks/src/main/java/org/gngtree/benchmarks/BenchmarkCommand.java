@@ -80,7 +80,10 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     abstract List<Window> measureWindows(ClusterApi api, String datasetName, OpenLoopRunner runner)
             throws IOException, InterruptedException;
 
-    /** Runs after the load has stopped, and adds the command's own results. */
+    /** Runs between the end of the load and the scan. */
+    void finishMeasurement() throws IOException, InterruptedException {}
+
+    /** Runs after the scan, and adds the command's own results. */
     BenchmarkReport completeReport(ClusterApi api, BenchmarkReport report) {
         return report;
     }
@@ -149,9 +152,15 @@ abstract class BenchmarkCommand implements Callable<Integer> {
             membership = monitor.createReport();
         }
         QueryLog.writeLog(logWriter, runner.getStartTime(), windows, outcomes);
+        finishMeasurement();
 
         printProgress("comparing " + checkCount + " distinct queries with a full scan");
-        AnswerCheck answerCheck = AnswerCheck.checkAnswers(api, status.name(), cache, windows, outcomes, checkCount);
+        Map<Long, Long> rowCounts = new LinkedHashMap<>();
+        for (DatasetStatus listing : List.of(status, api.getDataset(status.name()))) {
+            listing.versions().forEach(version -> rowCounts.put(version.version(), version.rowCount()));
+        }
+        AnswerCheck answerCheck =
+                AnswerCheck.checkAnswers(api, status.name(), rowCounts, cache, windows, outcomes, checkCount);
         saveCache(cache);
         printProgress("compared " + answerCheck.distinctQueryCount() + " distinct queries");
         Map<String, WindowReport> windowReports = new LinkedHashMap<>();

@@ -22,7 +22,8 @@ import picocli.CommandLine.ScopeType;
             RebuildCommand.class,
             SweepCommand.class,
             LargeCommand.class,
-            WindowCommand.class
+            WindowCommand.class,
+            WriteRowsCommand.class
         })
 public final class BenchmarkMain {
     @Option(

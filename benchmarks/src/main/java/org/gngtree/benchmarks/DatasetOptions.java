@@ -23,6 +23,11 @@ final class DatasetOptions {
     @Option(names = "--data-seed", description = "The --seed that generated the dataset.")
     private long seed = 1;
 
+    @Option(
+            names = "--keep-calibration",
+            description = "Use the cache file's calibrated queries even after rows were appended.")
+    private boolean keepCalibration;
+
     String getName() {
         return name;
     }
@@ -42,7 +47,9 @@ final class DatasetOptions {
      * distribution every probe would lie far from all rows, and the latencies would be meaningless.
      */
     GeneratedRows identifyRows(ClusterApi api, DatasetStatus dataset) {
-        long lastId = Math.max(0, dataset.rowCount() - 1);
+        long rowCount =
+                dataset.versions().isEmpty() ? 0 : dataset.versions().getLast().rowCount();
+        long lastId = Math.max(0, rowCount - 1);
         for (boolean sorted : new boolean[] {false, true}) {
             RowGenerator generator = RowGenerator.create(
                     Distribution.parse(distribution), seed, lastId + 1, dataset.dimension(), sorted);
@@ -52,12 +59,12 @@ final class DatasetOptions {
             if (api.runQuery(name, query).ids().length > 0) {
                 return new GeneratedRows(
                         generator,
-                        List.of(distribution, seed, dataset.rowCount(), dataset.dimension(), sorted)
+                        List.of(distribution, seed, keepCalibration ? "any" : rowCount, dataset.dimension(), sorted)
                                 .toString());
             }
         }
         throw new IllegalArgumentException(
                 "the latest version of dataset '%s' does not hold the %d rows of --distribution %s with --data-seed %d"
-                        .formatted(name, dataset.rowCount(), distribution, seed));
+                        .formatted(name, rowCount, distribution, seed));
     }
 }

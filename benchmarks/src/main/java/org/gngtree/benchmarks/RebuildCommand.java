@@ -45,6 +45,13 @@ final class RebuildCommand extends BenchmarkCommand {
             description = "Shell command to run just before the submission, such as one that drops the page caches.")
     private @Nullable String beforeSubmitCommand;
 
+    @Option(
+            names = "--after-load",
+            paramLabel = "COMMAND",
+            description =
+                    "Shell command to run between the end of the load and the scan, such as one that reads I/O counters.")
+    private @Nullable String afterLoadCommand;
+
     @Option(names = "--seed", description = "Seed of the build.")
     private @Nullable Long seed;
 
@@ -91,6 +98,13 @@ final class RebuildCommand extends BenchmarkCommand {
     }
 
     @Override
+    void finishMeasurement() throws IOException, InterruptedException {
+        if (afterLoadCommand != null) {
+            runShellCommand(afterLoadCommand);
+        }
+    }
+
+    @Override
     BenchmarkReport completeReport(ClusterApi api, BenchmarkReport report) {
         RebuildReport timed = Objects.requireNonNull(rebuild);
         if (!verify || timed.build().state() != BuildState.COMMITTED) {
@@ -118,7 +132,7 @@ final class RebuildCommand extends BenchmarkCommand {
         process.getInputStream().transferTo(System.err);
         int exitCode = process.waitFor();
         if (exitCode != 0) {
-            throw new IllegalArgumentException("the --before-submit command exited with code " + exitCode);
+            throw new IllegalArgumentException("the command '" + command + "' exited with code " + exitCode);
         }
     }
 }

@@ -17,7 +17,7 @@ import org.gngtree.formats.storage.ContentDigest;
  * share them. Every key covers the description of the rows, so one file can serve several datasets. Thread-safe.
  */
 public final class ResultCache {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private final String rowDescription;
     private final Map<String, QueryRequest> queries = new ConcurrentHashMap<>();
@@ -60,12 +60,12 @@ public final class ResultCache {
         return query;
     }
 
-    public Optional<AnswerSummary> findScan(QueryRequest request) {
-        return Optional.ofNullable(scans.get(createKey(request)));
+    public Optional<AnswerSummary> findScan(PrefixScan scan) {
+        return Optional.ofNullable(scans.get(createKey(scan)));
     }
 
-    public void putScan(QueryRequest request, AnswerSummary answer) {
-        scans.put(createKey(request), answer);
+    public void putScan(PrefixScan scan, AnswerSummary answer) {
+        scans.put(createKey(scan), answer);
     }
 
     private String createKey(Object value) {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
@@ -20,14 +21,15 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.load.AnswerSummary;
+import org.gngtree.benchmarks.load.PrefixScan;
 import org.gngtree.benchmarks.load.QueryOutcome;
 import org.gngtree.benchmarks.load.QueryType;
 import org.gngtree.benchmarks.load.ResultCache;
 import org.gngtree.core.search.Query;
 
 /**
- * The comparison of answers with a full scan. Ids and distances must be equal bit for bit. All versions of a run have the
- * same rows, so one scan of the latest version serves them all.
+ * The comparison of answers with a full scan. Ids and distances must be equal bit for bit. Rows are only appended during a
+ * run, so one scan of the latest version serves all versions.
  *
  * @param distinctQueryCount the distinct queries among the compared answers
  * @param distinctQueryCounts the same by version and query type
@@ -44,24 +46,45 @@ public record AnswerCheck(
     /**
      * Samples {@code sampleSize} distinct queries, spread evenly over the windows and query types, and scans for those that
      * {@code cache} lacks. Then compares every answer whose query has a scan in the cache.
+     *
+     * @param rowCounts the row count of each version that answered
      */
     public static AnswerCheck checkAnswers(
             ClusterApi api,
             String dataset,
+            Map<Long, Long> rowCounts,
             ResultCache cache,
             List<Window> windows,
             List<QueryOutcome> outcomes,
             int sampleSize) {
         List<QueryOutcome> answered =
                 outcomes.stream().filter(outcome -> outcome.answer() != null).toList();
-        List<QueryOutcome> unscanned = drawSample(cache, windows, answered, sampleSize).stream()
-                .filter(outcome -> cache.findScan(getRequest(outcome)).isEmpty())
+        Function<QueryOutcome, PrefixScan> toScan = outcome -> createScan(outcome, rowCounts);
+        List<QueryOutcome> unscanned = drawSample(cache, toScan, windows, answered, sampleSize).stream()
+                .filter(outcome -> cache.findScan(toScan.apply(outcome)).isEmpty())
                 .toList();
-        return compareAnswers(cache, answered, runScans(api, dataset, cache, unscanned));
+        List<List<PrefixScan>> batches = unscanned.stream()
+                .map(toScan)
+                .gather(Gatherers.windowFixed(selectBatchSize(unscanned)))
+                .toList();
+        List<String> scanFailures = runScans(api, dataset, Collections.max(rowCounts.values()), cache, batches);
+        return compareAnswers(cache, toScan, answered, scanFailures);
+    }
+
+    private static PrefixScan createScan(QueryOutcome outcome, Map<Long, Long> rowCounts) {
+        long version = Objects.requireNonNull(outcome.answer()).version();
+        Long rowCount = rowCounts.get(version);
+        if (rowCount == null) {
+            throw new IllegalArgumentException("version " + version + " answered, but the benchmark did not build it");
+        }
+        return new PrefixScan(getRequest(outcome), rowCount);
     }
 
     private static AnswerCheck compareAnswers(
-            ResultCache cache, List<QueryOutcome> answered, List<String> scanFailures) {
+            ResultCache cache,
+            Function<QueryOutcome, PrefixScan> toScan,
+            List<QueryOutcome> answered,
+            List<String> scanFailures) {
         List<String> problems = new ArrayList<>(scanFailures);
         Set<String> queries = new HashSet<>();
         Set<String> versionedQueries = new HashSet<>();
@@ -69,7 +92,7 @@ public record AnswerCheck(
         int matchCount = 0;
         for (QueryOutcome outcome : answered) {
             QueryRequest request = getRequest(outcome);
-            AnswerSummary expected = cache.findScan(request).orElse(null);
+            AnswerSummary expected = cache.findScan(toScan.apply(outcome)).orElse(null);
             if (expected == null) {
                 continue;
             }
@@ -97,16 +120,19 @@ public record AnswerCheck(
     }
 
     /** Adds the scans to {@code cache}, and returns a message for each batch that failed. */
-    private static List<String> runScans(ClusterApi api, String dataset, ResultCache cache, List<QueryOutcome> sample) {
+    private static List<String> runScans(
+            ClusterApi api, String dataset, long latestRowCount, ResultCache cache, List<List<PrefixScan>> batches) {
         List<String> failures = new ArrayList<>();
-        for (List<QueryRequest> batch : sample.stream()
-                .map(AnswerCheck::getRequest)
-                .gather(Gatherers.windowFixed(selectBatchSize(sample)))
-                .toList()) {
+        for (List<PrefixScan> batch : batches) {
+            List<QueryRequest> requests = batch.stream()
+                    .map(scan -> scan.createRequest(latestRowCount))
+                    .toList();
             try {
-                List<Answer> scans = api.runScanBatch(dataset, QueryBatchRequest.create(batch));
+                List<Answer> scans = api.runScanBatch(dataset, QueryBatchRequest.create(requests));
                 for (int index = 0; index < batch.size(); index++) {
-                    cache.putScan(batch.get(index), AnswerSummary.summarizeAnswer(scans.get(index)));
+                    PrefixScan scan = batch.get(index);
+                    scan.restrictAnswer(scans.get(index))
+                            .ifPresent(answer -> cache.putScan(scan, AnswerSummary.summarizeAnswer(answer)));
                 }
             } catch (ApiException exception) {
                 failures.add("The scan failed: " + exception.getMessage());
@@ -115,21 +141,25 @@ public record AnswerCheck(
         return failures;
     }
 
-    /** The queries of a batch share the limits of neighbours and of hits. */
+    /** The queries of a batch share the limits of neighbours and of hits, which must also cover appended rows. */
     private static int selectBatchSize(List<QueryOutcome> sample) {
         int batchSize = QueryBatchRequest.MAX_QUERY_COUNT;
         for (QueryOutcome outcome : sample) {
             Integer k = getRequest(outcome).k();
             int hitCount = Math.max(1, Objects.requireNonNull(outcome.answer()).hitCount());
-            batchSize = Math.min(
-                    batchSize, k == null ? Query.MAX_HIT_COUNT / hitCount : QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k);
+            int limit = k == null ? Query.MAX_HIT_COUNT / hitCount : QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k;
+            batchSize = Math.clamp(limit / PrefixScan.NEIGHBOUR_FACTOR, 1, batchSize);
         }
         return batchSize;
     }
 
     /** Takes from each pair of type and window in turn, and within it first the queries that have a scan already. */
     private static List<QueryOutcome> drawSample(
-            ResultCache cache, List<Window> windows, List<QueryOutcome> answered, int sampleSize) {
+            ResultCache cache,
+            Function<QueryOutcome, PrefixScan> toScan,
+            List<Window> windows,
+            List<QueryOutcome> answered,
+            int sampleSize) {
         List<QueryOutcome> shuffled = new ArrayList<>(answered);
         Collections.shuffle(shuffled, new Random(1));
         Deque<Deque<QueryOutcome>> strata = new ArrayDeque<>();
@@ -140,7 +170,7 @@ public record AnswerCheck(
                     if (outcome.arrival().query().type() != type) {
                         continue;
                     }
-                    if (cache.findScan(getRequest(outcome)).isPresent()) {
+                    if (cache.findScan(toScan.apply(outcome)).isPresent()) {
                         stratum.addFirst(outcome);
                     } else {
                         stratum.addLast(outcome);

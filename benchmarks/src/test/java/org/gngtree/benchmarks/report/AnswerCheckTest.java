@@ -30,6 +30,8 @@ class AnswerCheckTest {
     private final List<Integer> batchSizes = new ArrayList<>();
     private final List<QueryOutcome> outcomes = new ArrayList<>(List.of(TestOutcomes.createFailed(0, 5)));
 
+    private Map<Long, Long> rowCounts = Map.of(1L, 10L, 2L, 10L);
+
     /** Creates a run with 200 answers and one error, in which the version changes between the windows. */
     @BeforeEach
     void addAnswers() {
@@ -88,6 +90,31 @@ class AnswerCheckTest {
         assertThat(check.problems()).hasSize(3);
     }
 
+    /** Every recorded answer lacks row 10, which is right only for version 1. */
+    @Test
+    void comparesEachVersionWithItsOwnRows() {
+        rowCounts = Map.of(1L, 10L, 2L, 11L);
+
+        AnswerCheck check = checkAnswers(
+                200,
+                request -> request.k() != null && request.k() == 2
+                        ? new Answer(2, new long[] {3, 10}, new double[] {0.25, 0.3}, 0)
+                        : new Answer(2, new long[] {3, 10, 5}, new double[] {0.25, 0.3, 0.5}, 0));
+
+        assertThat(check.matchCount()).isEqualTo(100);
+        assertThat(check.problems()).hasSize(100).allMatch(problem -> problem.contains("\"version\":2"));
+    }
+
+    @Test
+    void omitsAQueryWhoseScannedNeighboursAreMostlyAppendedRows() {
+        rowCounts = Map.of(1L, 10L, 2L, 20L);
+
+        AnswerCheck check =
+                checkAnswers(200, _ -> new Answer(2, new long[] {10, 11, 12, 3}, new double[] {0, 0, 0, 0.25}, 0));
+
+        assertThat(check.distinctQueryCounts().get(1L)).containsOnlyKeys("radius", "cube", "partial_box");
+    }
+
     @Test
     void failedScanIsAProblem() {
         AnswerCheck check = checkAnswers(1, _ -> {
@@ -103,6 +130,6 @@ class AnswerCheckTest {
             batchSizes.add(batch.queries().size());
             return batch.queries().stream().map(scan).toList();
         }));
-        return AnswerCheck.checkAnswers(api, "prints", cache, WINDOWS, outcomes, sampleSize);
+        return AnswerCheck.checkAnswers(api, "prints", rowCounts, cache, WINDOWS, outcomes, sampleSize);
     }
 }

@@ -12,13 +12,16 @@ import org.gngtree.core.data.RowSource;
 public final class RowGenerator implements RowSource {
     private final RowModel model;
     private final long seed;
+    private final long skippedRowCount;
     private final long totalRowCount;
     private final int dimension;
     private final boolean sorted;
 
-    private RowGenerator(RowModel model, long seed, long totalRowCount, int dimension, boolean sorted) {
+    private RowGenerator(
+            RowModel model, long seed, long skippedRowCount, long totalRowCount, int dimension, boolean sorted) {
         this.model = model;
         this.seed = seed;
+        this.skippedRowCount = skippedRowCount;
         this.totalRowCount = totalRowCount;
         this.dimension = dimension;
         this.sorted = sorted;
@@ -48,7 +51,13 @@ public final class RowGenerator implements RowSource {
             case UNIFORM ->
                 (random, quantile, deviationScale, row, scratch) -> drawUniformRow(random, deviationScale, row);
         };
-        return new RowGenerator(model, seed, rowCount, dimension, sorted);
+        return new RowGenerator(model, seed, 0, rowCount, dimension, sorted);
+    }
+
+    /** Returns a generator whose row 0 is row {@code rowCount} of this one. */
+    public RowGenerator skipRows(long rowCount) {
+        Objects.checkFromToIndex(0, rowCount, getRowCount());
+        return new RowGenerator(model, seed, skippedRowCount + rowCount, totalRowCount, dimension, sorted);
     }
 
     @Override
@@ -58,16 +67,16 @@ public final class RowGenerator implements RowSource {
 
     @Override
     public long getRowCount() {
-        return totalRowCount;
+        return totalRowCount - skippedRowCount;
     }
 
     /** Stores {@code rowCount} rows from row number {@code firstRow} at the start of {@code destination}. */
     public void generateRows(long firstRow, int rowCount, float[] destination) {
-        Objects.checkFromIndexSize(firstRow, rowCount, totalRowCount);
+        Objects.checkFromIndexSize(firstRow, rowCount, getRowCount());
         float[] row = new float[dimension];
         float[] scratch = new float[dimension];
         for (int index = 0; index < rowCount; index++) {
-            long rowNumber = firstRow + index;
+            long rowNumber = skippedRowCount + firstRow + index;
             RandomSequence random = new RandomSequence(seed, RandomSequence.Purpose.ROWS, rowNumber);
             double quantile = sorted ? (rowNumber + 0.5) / totalRowCount : random.nextFraction();
             model.drawRow(random, quantile, 1, row, scratch);
@@ -89,8 +98,8 @@ public final class RowGenerator implements RowSource {
 
     @Override
     public void readBlocks(int maxBlockRowCount, BlockConsumer consumer) throws IOException {
-        for (long firstRow = 0; firstRow < totalRowCount; firstRow += maxBlockRowCount) {
-            int rowCount = (int) Math.min(maxBlockRowCount, totalRowCount - firstRow);
+        for (long firstRow = 0; firstRow < getRowCount(); firstRow += maxBlockRowCount) {
+            int rowCount = (int) Math.min(maxBlockRowCount, getRowCount() - firstRow);
             float[] values = new float[Math.multiplyExact(rowCount, dimension)];
             generateRows(firstRow, rowCount, values);
             consumer.acceptBlock(RowBlock.wrap(dimension, firstRow, values));
