@@ -64,6 +64,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [schedule-clock](schedule-clock.md) | Schedules under clock jumps, and the cron syntax |
 | Interfaces | [command-line](command-line.md) | Generators, failover and start-up |
 | | [python-client](python-client.md) | The client's HTTP layer |
+| | [python-schema-binding](python-schema-binding.md) | Matching data frames by exact names in the client |
 | | [dashboard-diagnosis](dashboard-diagnosis.md) | Stragglers, and nodes after an election |
 | | [contradictions](contradictions.md) | Which of two conflicting statements of the manual holds |
 | Testing | [simulation](simulation.md) | The deterministic simulation |

@@ -10,66 +10,182 @@ import pyarrow as pa
 import pytest
 
 import gngtree
-from gngtree._columns import ColumnNames, check_aliases
-from gngtree._failover import FailoverCaller
 
 
 def create_frame(names, values=(1.5, 2.5, 3.5)):
     return pd.DataFrame([values], columns=names)
 
 
+def list_tuples(frame):
+    return list(frame.itertuples(index=False))
+
+
+def list_database_rows(frame):
+    with closing(sqlite3.connect(":memory:")) as database:
+        frame.to_sql("points", database, index=False)
+        database.row_factory = sqlite3.Row
+        return database.execute("SELECT * FROM points").fetchall()
+
+
+def read_rows(dataset):
+    return [dataset.get_row(row_id).tolist() for row_id in range(dataset.get_status().row_count)]
+
+
 @pytest.mark.parametrize(
-    "names", [["x", "y", "z"], [400, 500, 600], pd.MultiIndex.from_tuples([("a", "min"), ("a", "max"), ("b", "min")])]
+    "convert",
+    [
+        pd.DataFrame,
+        pa.Table.from_pandas,
+        pa.RecordBatch.from_pandas,
+        list_tuples,
+        list_database_rows,
+        lambda frame: deque(list_tuples(frame)),
+        lambda frame: [row for _, row in frame.iterrows()],
+        lambda frame: frame.to_dict("records"),
+    ],
 )
-def test_data_frame_with_permuted_columns_is_refused(new_dataset, names):
+def test_rows_and_queries_are_matched_by_name(client, new_dataset, convert):
+    frame = pd.DataFrame(np.eye(3) / 2, columns=["x", "y", "z"])
+    permuted = frame[["z", "x", "y"]].rename(columns=str.upper)
+
+    assert new_dataset.import_rows(convert(frame)).column_names == ("x", "y", "z")
+    new_dataset.import_rows(convert(permuted))
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert read_rows(new_dataset) == frame.to_numpy().tolist() * 2
+    assert new_dataset.search(convert(permuted), 1).ids.tolist() == [[0], [1], [2]]
+
+
+def test_single_named_row_is_matched_by_name(client, new_dataset):
+    frame = pd.DataFrame(np.eye(3) / 2, columns=["x", "y", "z"])
+    new_dataset.import_rows(frame)
+    client.wait_for_build(new_dataset.submit_build().id)
+    permuted = frame[["z", "x", "y"]]
+
+    for row in (permuted.iloc[0], list_tuples(permuted)[0], list_database_rows(permuted)[0]):
+        assert new_dataset.search(row, 1).ids.tolist() == [0]
+        assert new_dataset.search_radius(row, 0).ids.tolist() == [0]
+        assert new_dataset.search_box(row, row).ids.tolist() == [0]
+    with pytest.raises(ValueError, match="queries has no column 'z'"):
+        new_dataset.search(create_frame(["y", "x", "w"]), 1)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["Co", "CO", "z (mm)"],
+        ["0", "1", "2"],
+        [0.0, 1.0, 2.0],
+        [2, 1, 0],
+        [400, 500, 600],
+        ["columns", "keys", "column_names"],
+        pd.MultiIndex.from_tuples([("a", "min"), ("a", "max"), ("b", "min")]),
+    ],
+)
+def test_any_kind_of_name_identifies_an_axis(new_dataset, names):
     frame = create_frame(names)
+
     assert new_dataset.import_rows(frame).column_names == tuple(map(str, names))
+    new_dataset.import_rows(frame.iloc[:, ::-1])
 
-    with pytest.raises(gngtree.ApiError) as refusal:
-        new_dataset.import_rows(frame.iloc[:, ::-1])
+    assert read_rows(new_dataset) == [[1.5, 2.5, 3.5]] * 2
 
-    assert f"axis 0 is '{names[2]}' in the import, but '{names[0]}'" in str(refusal.value)
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        (create_frame(["height", "width", "mass"]), "no column 'depth"),
+        (create_frame(["a", "b", "c"]), "no column 'width'"),
+        (create_frame(["width_mm", "height_mm", "depth_mm"]), "no column 'width'"),
+        (create_frame(["width", "height", "depth (mm)", "Width "], (1.5, 2.5, 3.5, 4.5)), "2 columns named 'width'"),
+        (list_tuples(create_frame(["width", "height", "depth (mm)"])), "no column 'depth"),
+        ([create_frame(["x", "y", "z"]).iloc[0], create_frame(["y", "x", "z"]).iloc[0]], "different column names"),
+    ],
+)
+def test_missing_or_repeated_column_is_refused(new_dataset, rows, message):
+    new_dataset.import_rows(create_frame(["width", "height", "depth (mm)"]))
+
+    with pytest.raises(ValueError, match=message):
+        new_dataset.import_rows(rows)
+
+    assert new_dataset.get_status().row_count == 1
+
+
+def test_renamed_and_extra_columns(new_dataset):
+    new_dataset.import_rows(create_frame(["width", "height"], (1.5, 2.5)))
+
+    with pytest.warns(UserWarning, match=r"\['mass'\] of rows .* omitted"):
+        new_dataset.import_rows(create_frame(["mass", "height", "Breite"]), column_map={"width": "Breite"})
+
+    assert read_rows(new_dataset) == [[1.5, 2.5], [3.5, 2.5]]
+
+
+def test_unnamed_columns_are_read_by_position(new_dataset):
+    new_dataset.import_rows(create_frame(["x", "y", "z"]))
+
+    new_dataset.import_rows(create_frame(None))
+    new_dataset.import_rows([[1.5, 2.5, 3.5]])
+
+    assert read_rows(new_dataset) == [[1.5, 2.5, 3.5]] * 3
+
+
+@pytest.mark.parametrize("names", [["z", "x", "y"], [2, 0, 1]])
+def test_dataset_without_names_accepts_named_columns_once_they_are_listed(new_dataset, names):
+    assert new_dataset.import_rows(create_frame(None, (1, 2, 3))).column_names == ()
+    with pytest.raises(ValueError, match=r"has no column names.*vector_columns"):
+        new_dataset.import_rows(create_frame(names))
+
+    new_dataset.import_rows(create_frame(names), vector_columns=sorted(names))
+    new_dataset.import_rows(create_frame(names))
+
+    assert read_rows(new_dataset) == [[1, 2, 3], [2.5, 3.5, 1.5], [2.5, 3.5, 1.5]]
+
+
+def test_vector_columns_cannot_contradict_the_schema(new_dataset):
+    new_dataset.import_rows(create_frame(["x", "y", "z"]))
+
+    with pytest.raises(gngtree.ApiError, match="vector column 0 is 'y'"):
+        new_dataset.import_rows(create_frame(["w", "y", "z"]), vector_columns=["y", "z", "w"])
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        (create_frame(["id", "x", "y"], (7, 1.5, 2.5)), r"\['id'\].*allow_integer_columns"),
+        (create_frame(["id", "x", "y"], (7.0, 1.5, 2.5)), r"\['id'\].*allow_integer_columns"),
+        (create_frame(["name", "x"], ("a", 1.5)), r"\['name'\].*label_column"),
+        (create_frame(["box", "x"], ([1.5, 2.5], 3.5)), r"lists \['box'\]; pass vector_columns"),
+        (create_frame(["box", "vector"], ([1.5], [2.5])), r"lists \['box', 'vector'\]"),
+        (pd.DataFrame({"vector": [[1.5, 2.5], [1.5]]}), r"shape \(1,\) in row 1"),
+        (list(create_frame(["x", "y", "z"]).itertuples()), "index=False"),
+        (list_tuples(create_frame(["x", "y (mm)", "z (mm)"])), r"\['_1', '_2'\].*pass the data frame"),
+    ],
+)
+def test_first_import_refuses_an_uncertain_vector(new_dataset, rows, message):
+    with pytest.raises((TypeError, ValueError), match=message):
+        new_dataset.import_rows(rows)
+
+
+def test_only_the_first_import_needs_allow_integer_columns(new_dataset):
+    frame = create_frame(["x", "y"], (1, 2))
+
+    new_dataset.import_rows(frame, allow_integer_columns=True)
+
     assert new_dataset.import_rows(frame).row_count == 2
 
 
-@pytest.mark.parametrize("convert", [pa.Table.from_pandas, pa.RecordBatch.from_pandas])
-def test_arrow_table_with_permuted_columns_is_refused(new_dataset, convert):
-    new_dataset.import_rows(convert(create_frame(["x", "y", "z"])))
+@pytest.mark.parametrize("convert", [pd.DataFrame, pa.Table.from_pandas, list_tuples])
+def test_list_and_label_columns_are_stored_in_the_schema(client, new_dataset, convert):
+    frame = pd.DataFrame({"person": [2**60 + 1, 7], "embedding": [[1, 2], [3, 4]]})
 
-    with pytest.raises(gngtree.ApiError, match="axis 0 is 'z' in the import, but 'x'"):
-        new_dataset.import_rows(convert(create_frame(["z", "y", "x"])))
-
-
-@pytest.mark.parametrize("names", [["width", "height", "depth"], [400, 500, 600]])
-def test_query_that_permutes_the_names_of_a_later_import_is_refused(client, new_dataset, names):
-    new_dataset.import_rows(create_frame(["0", "1", "2"], (3.5, 2.5, 1.5)))
-    frame = create_frame(names)
-    new_dataset.import_rows(frame)
+    status = new_dataset.import_rows(convert(frame), label_column="person")
+    new_dataset.import_rows(convert(frame.assign(person=["a", "b"])))
     client.wait_for_build(new_dataset.submit_build().id)
 
-    assert new_dataset.search(frame, 1).ids.tolist() == [[1]]
-    with pytest.raises(ValueError, match="in another order"):
-        new_dataset.search(frame.iloc[:, ::-1], 1)
-
-
-def test_names_are_compared_with_the_words_of_a_title():
-    aliases = [("height", "mm", "pc1"), ("y", "x")]
-
-    for names in (("height_mm", "PC 1"), ("x", "y"), ("mm", "kg")):
-        check_aliases("rows", ColumnNames(names), ("x", "y"), aliases)
-    with pytest.raises(ValueError, match="in another order"):
-        check_aliases("rows", ColumnNames(("PC 1", "height_mm")), ("x", "y"), aliases)
-
-
-def test_partly_shared_names_are_refused_and_other_names_are_read_by_position(new_dataset):
-    new_dataset.import_rows(create_frame(["a", "b", "c"]))
-
-    with pytest.raises(ValueError, match="share only some names"):
-        new_dataset.import_rows(create_frame(["b", "a", "d"]))
-
-    for names in (["A", "B", "C"], ["x", "y", "column_names"], None):
-        new_dataset.import_rows(create_frame(names))
-    assert [new_dataset.get_row(row_id).tolist() for row_id in range(4)] == [[1.5, 2.5, 3.5]] * 4
+    assert (status.column_names, status.label_column) == (("embedding",), "person")
+    assert new_dataset.search(convert(frame), 2).labels.tolist() == [[str(2**60 + 1), "a"], ["7", "b"]]
+    with pytest.raises(ValueError, match="no column 'person'"):
+        new_dataset.import_rows(convert(frame[["embedding"]]))
 
 
 @pytest.mark.parametrize(("names", "is_refused"), [(["b", "a", "d"], True), (["a", "b", "c"], False), (None, False)])
@@ -79,101 +195,10 @@ def test_names_are_compared_with_those_of_a_concurrent_first_import(new_dataset,
             new_dataset.import_rows(create_frame(names))
             return super().__getitem__(index)
 
-    with pytest.raises(ValueError, match="share only some names") if is_refused else nullcontext():
+    with pytest.raises(gngtree.ApiError, match="vector column 0") if is_refused else nullcontext():
         new_dataset.import_rows(create_frame(["a", "b", "c"]), ImportingLabels(["label"]))
 
     assert new_dataset.get_status().row_count == (1 if is_refused else 2)
-
-
-def test_commit_stays_conditional_beside_continuous_unnamed_imports(new_dataset, monkeypatch):
-    execute_request = FailoverCaller.execute_request
-    commit_paths = []
-
-    def import_before_commit(caller, request, *arguments):
-        if "/commit" in request.path:
-            commit_paths.append(request.path)
-            assert "last_file_id" in request.path
-            assert len(commit_paths) <= 2
-            with monkeypatch.context() as patch:
-                patch.setattr(FailoverCaller, "execute_request", execute_request)
-                new_dataset.import_rows(np.ones((1, 3)))
-        return execute_request(caller, request, *arguments)
-
-    monkeypatch.setattr(FailoverCaller, "execute_request", import_before_commit)
-
-    assert new_dataset.import_rows(create_frame(["a", "b", "c"])).row_count == 3
-
-
-def test_default_names_need_no_file_listing(new_dataset, monkeypatch):
-    monkeypatch.setattr(gngtree.Dataset, "list_files", lambda _: pytest.fail("import_rows called list_files"))
-
-    for row_count in (1, 2):
-        assert new_dataset.import_rows(create_frame(None)).row_count == row_count
-
-
-def test_names_that_resemble_other_axes_are_refused(client, new_dataset):
-    new_dataset.import_rows(create_frame(["width", "height", "depth"]))
-    client.wait_for_build(new_dataset.submit_build().id)
-    displaced = create_frame(["Height_mm", "width (mm)", "depth_mm"])
-
-    with pytest.raises(ValueError, match="resemble"):
-        new_dataset.import_rows(displaced)
-    with pytest.raises(ValueError, match="resemble"):
-        new_dataset.search(displaced, 1)
-
-    assert new_dataset.import_rows(create_frame(["width_mm", "height_mm", "depth_mm"])).row_count == 2
-
-
-def test_float_names_are_not_default_names(client, new_dataset):
-    frame = pd.DataFrame(np.eye(3), columns=[0.0, 1.0, 2.0])
-    new_dataset.import_rows(frame)
-    client.wait_for_build(new_dataset.submit_build().id)
-
-    assert new_dataset.search(frame.iloc[:, [1, 0, 2]], 1).ids.ravel().tolist() == [0, 1, 2]
-
-
-def test_permuted_default_names_are_refused(new_dataset):
-    frame = create_frame(None)
-    assert new_dataset.import_rows(frame).column_names == ()
-    with pytest.raises(ValueError, match="default column names"):
-        new_dataset.import_rows(frame[[2, 0, 1]])
-
-    new_dataset.delete()
-    new_dataset.import_rows(frame[[2, 0, 1]])
-    with pytest.raises(gngtree.ApiError, match="axis 0 is '0' in the import, but '2'"):
-        new_dataset.import_rows(frame)
-
-
-def test_named_query_coordinates_are_matched_to_the_axes(client, new_dataset):
-    frame = pd.DataFrame(np.eye(3), columns=["x", "y", "z"])
-    new_dataset.import_rows(frame)
-    client.wait_for_build(new_dataset.submit_build().id)
-    permuted = frame[["z", "x", "y"]]
-    series = permuted.iloc[0]
-
-    assert new_dataset.search(permuted, 1).ids.tolist() == [[0], [1], [2]]
-    assert new_dataset.search(series, 1).ids.tolist() == [0]
-    assert new_dataset.search_radius(series, 0).ids.tolist() == [0]
-    assert new_dataset.search_box(series, series).ids.tolist() == [0]
-    with pytest.raises(ValueError, match="share only some names"):
-        new_dataset.search(create_frame(["y", "x", "w"]), 1)
-
-
-def test_digits_as_text_are_names(new_dataset):
-    assert new_dataset.import_rows(create_frame(["0", "1", "2"])).column_names == ("0", "1", "2")
-
-
-def test_list_of_series_is_matched_like_a_data_frame(client, new_dataset):
-    frame = pd.DataFrame(np.eye(3), columns=["x", "y", "z"])
-    new_dataset.import_rows(frame)
-    client.wait_for_build(new_dataset.submit_build().id)
-    rows = [row for _, row in frame[["z", "x", "y"]].iterrows()]
-
-    assert new_dataset.search(rows, 1).ids.tolist() == [[0], [1], [2]]
-    with pytest.raises(gngtree.ApiError, match="axis 0 is 'z' in the import"):
-        new_dataset.import_rows(rows)
-    with pytest.raises(ValueError, match="different column names"):
-        new_dataset.import_rows([frame.iloc[0], rows[0]])
 
 
 def test_masked_values_are_refused(new_dataset):
@@ -197,76 +222,14 @@ def test_row_is_read_back_without_double_rounding(client, new_dataset):
     assert new_dataset.search_radius(new_dataset.get_row(0), 0).ids.tolist() == [0]
 
 
-def test_named_tuples_are_matched_to_the_axes(client, new_dataset):
-    frame = pd.DataFrame(np.eye(3), columns=["x", "y", "z (mm)"])
-    new_dataset.import_rows(frame)
-    client.wait_for_build(new_dataset.submit_build().id)
-
-    for names in (["x", "y", "z (mm)"], ["y", "x", "z (mm)"]):
-        rows = list(frame[names].itertuples(index=False))
-        assert new_dataset.search(rows[0], 1).ids.ravel().tolist() == [0]
-        assert new_dataset.search(rows, 1).ids.ravel().tolist() == [0, 1, 2]
-    with pytest.raises(ValueError, match="not in the dataset's order"):
-        new_dataset.import_rows(rows)
-    with pytest.raises(ValueError, match="share only some names"):
-        new_dataset.search(next(frame.iloc[:, ::-1].itertuples(index=False)), 1)
-    assert new_dataset.import_rows(list(frame.itertuples(index=False))).row_count == 6
-
-
-def test_database_rows_are_matched_to_the_axes(client, new_dataset):
-    with closing(sqlite3.connect(":memory:")) as database:
-        database.row_factory = sqlite3.Row
-        database.execute("CREATE TABLE points (x, y, z)")
-        database.executemany("INSERT INTO points VALUES (?, ?, ?)", np.eye(3).tolist())
-        rows = database.execute("SELECT x, y, z FROM points").fetchall()
-        permuted_rows = database.execute("SELECT y, x, z FROM points").fetchall()
-    new_dataset.import_rows(rows)
-    client.wait_for_build(new_dataset.submit_build().id)
-
-    assert new_dataset.search(permuted_rows[0], 1).ids.ravel().tolist() == [0]
-    assert new_dataset.search(permuted_rows, 1).ids.ravel().tolist() == [0, 1, 2]
-    with pytest.raises(gngtree.ApiError, match="reorder the columns"):
-        new_dataset.import_rows(permuted_rows)
-
-
-def list_tuples(frame):
-    return list(frame.itertuples(index=False))
-
-
-@pytest.mark.parametrize("convert", [list_tuples, pd.DataFrame, lambda frame: deque(list_tuples(frame))])
-@pytest.mark.parametrize("names", [["x", "y", "z (mm)"], ["Co", "CO", "z (mm)"]])
-def test_first_import_of_renamed_tuples_records_the_other_names(new_dataset, names, convert):
-    frame = create_frame(names)
-    new_dataset.import_rows(list_tuples(frame))
-
-    with pytest.raises(ValueError, match="not in the dataset's order"):
-        new_dataset.import_rows(convert(frame.iloc[:, [1, 0, 2]]))
-
-    assert new_dataset.import_rows(convert(frame)).row_count == 2
-
-
-def test_index_of_named_tuples_is_refused(new_dataset):
-    with pytest.raises(ValueError, match="index=False"):
-        new_dataset.import_rows(list(create_frame(["x", "y", "z"]).itertuples()))
-
-
-@pytest.mark.xfail(strict=True, reason="K172: itertuples discards the names that are not identifiers")
-def test_permuted_renamed_fields_are_refused(new_dataset):
-    frame = create_frame(["x", "y (mm)", "z (mm)"])
-    new_dataset.import_rows(frame)
-
-    with pytest.raises(ValueError, match="order"):
-        new_dataset.import_rows(list_tuples(frame.iloc[:, [0, 2, 1]]))
-
-
 @pytest.mark.parametrize("backend", ["numpy_nullable", "pyarrow"])
 def test_nullable_frame_is_read_unless_a_value_is_missing(new_dataset, backend):
     frame = pd.DataFrame({"x": [1.5, None], "y": [2, 3], "z": [True, False]}).convert_dtypes(dtype_backend=backend)
 
     with pytest.raises(TypeError, match=r"got NAType at index \[1, 0\]"):
-        new_dataset.import_rows(frame)
+        new_dataset.import_rows(frame, allow_integer_columns=True)
 
-    new_dataset.import_rows(frame[:1])
+    new_dataset.import_rows(frame[:1], allow_integer_columns=True)
     assert new_dataset.get_row(0).tolist() == [1.5, 2, 1]
 
 

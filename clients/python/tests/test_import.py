@@ -158,15 +158,16 @@ def test_axis_that_collapses_in_float32_needs_allow_rounding(new_dataset, offset
     assert new_dataset.import_rows(rows, allow_rounding=True).row_count == 200
 
 
-@pytest.mark.parametrize("row_count", [5_000, 300_000])
-def test_integers_that_collide_across_distant_rows_need_allow_rounding(new_dataset, row_count):
-    rows = (1_700_000_000 + 128 * np.arange(row_count)).reshape(-1, 1)
-    rows[-1] = rows[7]
-    assert new_dataset.import_rows(rows).row_count == row_count
-    rows[-1] += 1
+@pytest.mark.parametrize("value", [2**24, -(2.0**24), 2**60])
+def test_value_that_float32_changes_by_one_needs_allow_rounding(new_dataset, value):
+    rows = np.full((5_000, 1), value)
+    assert new_dataset.import_rows(rows).row_count == 5_000
+    rows[-1] += np.sign(value)
 
-    with pytest.raises(ValueError, match=rf"rows\[{row_count - 1}, 0\].*allow_rounding=True"):
+    with pytest.raises(ValueError, match=r"rows\[4999, 0\].*allow_rounding=True"):
         new_dataset.import_rows(rows)
+    with pytest.raises(ValueError, match=r"rows\[0, 0\].*allow_rounding=True"):
+        new_dataset.import_rows(rows[-1:])
 
 
 def test_ordinary_float64_embeddings_import(new_dataset):

@@ -2,15 +2,14 @@
 
 import operator
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._arrays import check_array, round_to_float32
-from ._columns import ColumnNames, check_aliases, find_axis_order, find_renamed_indexes, get_column_names
+from ._arrays import round_to_float32
+from ._columns import ColumnOptions, bind_queries, bind_rows
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
@@ -70,6 +69,10 @@ class Dataset:
         rows: ArrayLike,
         labels: LabelSequence | None = None,
         *,
+        vector_columns: str | Sequence[str] = (),
+        label_column: str | None = None,
+        column_map: Mapping[str, str] | None = None,
+        allow_integer_columns: bool = False,
         file_name: str | None = None,
         normalize: bool = False,
         allow_rounding: bool = False,
@@ -78,27 +81,30 @@ class Dataset:
 
         Args:
             rows: An array of shape (count, dimension). It is read chunk by chunk, so a memory map may exceed memory.
-                A data frame is refused if the dataset has its column names in another order, or only some of them.
+                The columns of a data frame are matched by name to the schema that the first import stored.
             labels: One string per row, which searches return beside the ids.
+            vector_columns: The columns that form the vector. By default they are the schema's, and in a first import
+                the only list, or all columns if each holds a fraction.
+            label_column: The column that holds the labels. By default it is the schema's.
+            column_map: The name in `rows` of each column of the dataset that has another name there.
+            allow_integer_columns: Whether the default vector may include columns that hold no fraction.
             file_name: The name under which `list_files` shows these rows.
             normalize: Whether to scale each row to length 1. All imports of a dataset must agree.
-            allow_rounding: Whether to accept an axis whose distinct values collapse in float32, as timestamps do.
+            allow_rounding: Whether to accept values that float32 changes by 1 or more, or merges.
         """
-        array, column_names = check_array("rows", rows, 2), get_column_names("rows", rows)
-        axis_order = None
-        axis_names: tuple[str, ...] = ()
-        if column_names.texts:
-            with suppress(NotFoundError):
-                axis_names = self._fetch_axis_names("rows", column_names)
-                axis_order = find_axis_order("rows", column_names, axis_names)
-        if axis_order is not None and (column_names.renamed_indexes or find_renamed_indexes(axis_names)):
-            raise ValueError(f"the fields of rows, {list(column_names.texts)}, are not in the dataset's order")
-        # The cluster stores the names of the first import that has any, and refuses permuted ones.
-        sent_names = [] if axis_order is None and column_names.are_default else list(column_names.texts)
+        column_options = ColumnOptions(
+            [vector_columns] if isinstance(vector_columns, str) else list(map(str, vector_columns)),
+            None if label_column is None else str(label_column),
+            {str(name): str(source_name) for name, source_name in (column_map or {}).items()},
+            allow_integer_columns,
+            has_labels=labels is not None,
+        )
+        bound = bind_rows(rows, column_options, self._find_status)
         snapshot = self._generations.get_snapshot()
-        recheck_names = partial(self._recheck_names, column_names) if sent_names and not axis_names else None
-        options = ImportOptions(file_name, sent_names, normalize, allow_rounding, recheck_names)
-        status = import_rows(self._caller, self._path, array, labels, options)
+        options = ImportOptions(file_name, list(bound.vector_columns), bound.label_column, normalize, allow_rounding)
+        status = import_rows(
+            self._caller, self._path, bound.vectors, bound.labels if labels is None else labels, options
+        )
         self._generations.record_reply(self.name, status.generation, snapshot)
         return status
 
@@ -215,33 +221,14 @@ class Dataset:
         self._generations.record_reply(self.name, reply["generation"], snapshot)
         return np.array(reply["vector"], dtype=np.float32)
 
-    def _recheck_names(self, column_names: ColumnNames) -> int | None:
-        """Refuses names that contradict a concurrent import. Returns the last file id while no axis has a name."""
-        try:
-            last_file_id = max((file.id for file in self.list_files()), default=0)
-            axis_names = self.get_status().column_names
-        except NotFoundError:
-            return 0
-        if find_axis_order("rows", column_names, axis_names) is not None:
-            raise ValueError(f"the columns of rows, {list(column_names.texts)}, are not in the dataset's order")
-        return None if axis_names else last_file_id
-
-    def _fetch_axis_names(self, name: str, column_names: ColumnNames) -> tuple[str, ...]:
-        """Returns the names of the axes. Raises ValueError if `column_names` permute one of their aliases."""
-        status = self.get_status()
-        check_aliases(name, column_names, status.column_names, status.column_aliases)
-        return status.column_names
-
-    def _fetch_axis_order(self, name: str, column_names: ColumnNames) -> list[int] | None:
-        if not column_names.texts:
-            return None
-        return find_axis_order(name, column_names, self._fetch_axis_names(name, column_names))
+    def _find_status(self) -> DatasetStatus | None:
+        with suppress(NotFoundError):
+            return self.get_status()
+        return None
 
     def _convert_coordinates(self, name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDArray[np.float32]:
         """Returns the coordinates of queries in the order of the dataset's axes."""
-        array = round_to_float32(name, check_array(name, values, *allowed_axis_counts))
-        axis_order = self._fetch_axis_order(name, get_column_names(name, values))
-        return array if axis_order is None else array[..., axis_order]
+        return round_to_float32(name, bind_queries(name, values, self.get_status, *allowed_axis_counts))
 
     def _encode_vector(self, name: str, values: ArrayLike) -> list[float]:
         coordinates: list[float] = self._convert_coordinates(name, values, 1).tolist()

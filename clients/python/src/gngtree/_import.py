@@ -1,7 +1,7 @@
 """The import of an array: open, upload chunks in parallel, commit."""
 
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from threading import Event, Thread
@@ -15,10 +15,9 @@ from ._errors import ApiError
 from ._failover import FailoverCaller
 from ._records import DatasetStatus, parse_dataset_status
 from ._request import Request, create_write, encode_json
-from ._rounding import LargeIntegerCheck, check_rounding
+from ._rounding import check_rounding
 
 LabelSequence = Sequence[str] | NDArray[Any]
-NameCheck = Callable[[], int | None]
 
 _KEEPALIVE_INTERVAL_SECONDS = 20.0
 _PARALLEL_UPLOAD_COUNT = 4
@@ -33,9 +32,9 @@ class _Chunk(NamedTuple):
 class ImportOptions(NamedTuple):
     file_name: str | None
     column_names: list[str]
+    label_column: str | None
     normalize: bool
     allow_rounding: bool
-    recheck_names: NameCheck | None
 
 
 def import_rows(
@@ -53,6 +52,7 @@ def import_rows(
         "dimension": rows.shape[1],
         "expected_row_count": len(rows),
         "column_names": options.column_names,
+        "label_column": options.label_column,
         "normalized": options.normalize,
         "resumable": False,
         "allow_duplicates": True,
@@ -65,7 +65,8 @@ def import_rows(
     try:
         chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"], options)
         chunk_count = _upload_chunks(caller, import_path, chunks, options.file_name)
-        return _commit_import(caller, f"{import_path}/commit?chunk_count={chunk_count}", options.recheck_names)
+        commit_request = create_write("POST", f"{import_path}/commit?chunk_count={chunk_count}")
+        return parse_dataset_status(caller.execute_request(commit_request))
     except BaseException:
         # If the abort fails too, the cluster discards the import once it has been idle for two minutes.
         with suppress(ApiError):
@@ -73,24 +74,6 @@ def import_rows(
         raise
     finally:
         finished.set()
-
-
-def _commit_import(caller: FailoverCaller, path: str, recheck_names: NameCheck | None) -> DatasetStatus:
-    """Commits on the condition that no file was added since `recheck_names` ran, until the dataset has names."""
-    last_file_id: int | None = 0
-    # Above 0, `last_file_id` is refused only once the dataset has names, so other imports cannot starve this loop.
-    while recheck_names is not None and last_file_id is not None:
-        try:
-            request = create_write("POST", f"{path}&last_file_id={last_file_id}")
-            return parse_dataset_status(caller.execute_request(request))
-        except ApiError as error:
-            if "last_file_id" not in str(error):
-                raise
-            last_file_id = recheck_names()
-            # A cluster before release 0.4.0 refuses the parameter as invalid.
-            if error.code != "conflict":
-                break
-    return parse_dataset_status(caller.execute_request(create_write("POST", path)))
 
 
 def _send_keepalives(caller: FailoverCaller, begin_request: Request, finished: Event) -> None:
@@ -102,7 +85,6 @@ def _send_keepalives(caller: FailoverCaller, begin_request: Request, finished: E
 def _split_into_chunks(
     rows: NDArray[Any], labels: LabelSequence | None, chunk_row_count: int, options: ImportOptions
 ) -> Iterator[_Chunk]:
-    integer_check = LargeIntegerCheck()
     start = 0
     while start < len(rows):
         end = start + chunk_row_count
@@ -113,7 +95,6 @@ def _split_into_chunks(
         values = round_to_float32("rows", rows[start:end], start)
         if not options.allow_rounding:
             check_rounding(rows[start:end], values, start)
-            integer_check.check_rows(rows[start:end], values, start)
         yield _Chunk((normalize_rows(values, start) if options.normalize else values).tobytes(), labels_body)
         start = end
 

@@ -21,7 +21,7 @@ class DatasetStatus:
     """A dataset. `row_count` includes rows that are not indexed yet, and the last of `versions` answers by default.
 
     `generation` is greater than that of any deleted dataset that had the same name and any rows.
-    `column_aliases` holds the other column names of later imports, and the words of the first file's titles.
+    `column_names` are the vector columns of the schema, and are empty if its axes are known by position only.
     """
 
     name: str
@@ -32,7 +32,7 @@ class DatasetStatus:
     generation: int
     column_names: tuple[str, ...]
     normalized: bool
-    column_aliases: tuple[tuple[str, ...], ...] = ()
+    label_column: str | None = None
 
 
 @dataclass(frozen=True)
@@ -88,8 +88,7 @@ def parse_build(reply: JsonObject) -> Build:
 
 def parse_dataset_status(reply: JsonObject) -> DatasetStatus:
     versions = tuple(Version(**_select_fields(Version, version)) for version in reply["versions"])
-    aliases = tuple(tuple(alias) for alias in reply.get("column_aliases", ()))
-    tuples = {"versions": versions, "column_names": tuple(reply["column_names"]), "column_aliases": aliases}
+    tuples = {"versions": versions, "column_names": tuple(reply["column_names"])}
     return DatasetStatus(**_select_fields(DatasetStatus, reply | tuples))
 
 

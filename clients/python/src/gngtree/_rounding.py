@@ -1,4 +1,4 @@
-"""Refuses an axis whose distinct values collapse in float32, by the rules of docs/input.md."""
+"""Refuses values that float32 changes by 1 or more, or merges, by the rules of docs/input.md."""
 
 from typing import Any
 
@@ -7,43 +7,17 @@ from numpy.typing import NDArray
 
 _BATCH_ROW_COUNT = 1024
 _ROWS_PER_COLLISION_LIMIT = 8
-_UNIT_COLLISION_LIMIT = 4
 _SIGNIFICANT_RANGE_FRACTION = 2.0**-20
 _SIGNIFICANT_DIFFERENCE = 2.0**-10
 _FLOAT64_NOISE = 2.0**-46
-_MIN_COLLIDING_INTEGER = 2.0**24
-_MAX_REMEMBERED_COUNT = 1 << 24
-
-
-class LargeIntegerCheck:
-    """Compares the large integers of each axis of integers across all chunks of an import."""
-
-    def __init__(self) -> None:
-        self._sorted_values: dict[int, NDArray[np.float64]] = {}
-
-    def check_rows(self, rows: NDArray[Any], rounded: NDArray[np.float32], first_row: int) -> None:
-        """Raises ValueError if an integer of `rows` has the same float32 as another one of this or an earlier call."""
-        if np.can_cast(rows.dtype, np.float32):
-            return
-        magnitudes = np.maximum(-rounded.min(axis=0), rounded.max(axis=0))
-        for axis in np.flatnonzero(magnitudes >= _MIN_COLLIDING_INTEGER).tolist():
-            values = rows[:, axis].astype(np.float64)
-            if not _are_exact_integers(values).all():
-                continue
-            earlier = self._sorted_values.get(axis, np.empty(0))
-            combined = np.concatenate([earlier, values])
-            _, first_indexes, groups = np.unique(combined.astype(np.float32), return_index=True, return_inverse=True)
-            collides = values != combined[first_indexes[groups[len(earlier) :]]]
-            if collides.any():
-                raise _create_error(rows, int(collides.argmax()), axis, first_row)
-            if sum(map(len, self._sorted_values.values())) < _MAX_REMEMBERED_COUNT:
-                self._sorted_values[axis] = combined[first_indexes]
+_MIN_INEXACT_MAGNITUDE = 2.0**24
 
 
 def check_rounding(rows: NDArray[Any], rounded: NDArray[np.float32], first_row: int) -> None:
     """Raises ValueError if `rounded` has lost distinctions of `rows`, which start at row `first_row` of the input."""
     if np.can_cast(rows.dtype, np.float32):
         return
+    _check_large_values(rows, rounded, first_row)
     for start in range(0, len(rows), _BATCH_ROW_COUNT):
         batch = slice(start, start + _BATCH_ROW_COUNT)
         minimums, maximums = rounded[batch].min(axis=0), rounded[batch].max(axis=0)
@@ -65,9 +39,22 @@ def _create_error(rows: NDArray[Any], row: int, axis: int, first_row: int) -> Va
     )
 
 
-def _are_exact_integers(values: NDArray[np.float64]) -> NDArray[np.bool_]:
-    are_integers: NDArray[np.bool_] = (values == np.rint(values)) & (np.abs(values) < 2.0**53)
-    return are_integers
+def _check_large_values(rows: NDArray[Any], rounded: NDArray[np.float32], first_row: int) -> None:
+    if max(-rounded.min(), rounded.max()) < _MIN_INEXACT_MAGNITUDE:
+        return
+    # Python compares an integer with a float exactly, whereas float64 would round it above 2^53.
+    is_large = np.abs(rounded) >= _MIN_INEXACT_MAGNITUDE
+    values, stored_values = rows[is_large], rounded[is_large]
+    if rows.dtype.kind == "f":
+        is_changed = np.abs(values - stored_values) >= 1
+    else:
+        is_changed = values.astype(object) != stored_values.astype(object)
+    if is_changed.any():
+        row, axis = np.argwhere(is_large)[is_changed.argmax()]
+        raise ValueError(
+            f"rows[{first_row + row}, {axis}] is {rows[row, axis]}, which is {int(rounded[row, axis])} in float32;"
+            " subtract an offset from the axis, or pass allow_rounding=True"
+        )
 
 
 def _find_collapsed_row(values: NDArray[np.float64], min_difference: float) -> int | None:
@@ -75,11 +62,6 @@ def _find_collapsed_row(values: NDArray[np.float64], min_difference: float) -> i
     _, first_indexes, groups = np.unique(values.astype(np.float32), return_index=True, return_inverse=True)
     earlier_indexes = first_indexes[groups]
     differences = np.abs(values - values[earlier_indexes])
-    collides = (differences >= 1) | (differences > np.maximum(min_difference, np.abs(values) * _FLOAT64_NOISE))
-    is_integer = _are_exact_integers(values)
-    collapses = (
-        (collides & is_integer & is_integer[earlier_indexes]).any()
-        or (differences >= 1).sum() >= _UNIT_COLLISION_LIMIT
-        or collides.sum() * _ROWS_PER_COLLISION_LIMIT >= len(values)
-    )
+    collides = differences > np.maximum(min_difference, np.abs(values) * _FLOAT64_NOISE)
+    collapses = collides.sum() * _ROWS_PER_COLLISION_LIMIT >= len(values)
     return int(collides.argmax()) if collapses else None
