@@ -38,6 +38,7 @@
     <maven.compiler.target>25</maven.compiler.target>
     <!-- A module overrides this property to add JVM options to its tests. -->
     <test.jvm.options/>
+    <test.temporary.directory>${java.io.tmpdir}</test.temporary.directory>
   </properties>
 
   <dependencyManagement>
@@ -141,7 +142,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED
-            --sun-misc-unsafe-memory-access=allow ${test.jvm.options}</argLine>
+            --sun-misc-unsafe-memory-access=allow "-Djava.io.tmpdir=${test.temporary.directory}" ${test.jvm.options}</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>

@@ -121,6 +121,9 @@ final class Scenario {
             } catch (Exception | AssertionError failure) {
                 scriptFailure = failure;
                 scenario.logEvent("failed: " + failure);
+                for (NodeProcess node : cluster.getNodes()) {
+                    node.dumpThreads();
+                }
                 scenario.listFiles();
             }
         }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import org.gngtree.system.harness.NodeProcess;
 import org.gngtree.system.harness.ProcessCluster;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * with the fault, so that every moment is used even with 1.
  */
 @FaultTest
+@Order(0) // Its scenarios are the longest.
 class SingleFaultIT {
     private static final int MOMENT_COUNT =
             Integer.getInteger("gngtree.faults.moments", Runtime.getRuntime().availableProcessors() >= 16 ? 2 : 1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +26,8 @@ public final class NodeProcess {
     /** Without C2, hundreds of short-lived JVMs do not spend their time compiling. The vector kernels need C2. */
     private static final String JAVA_OPTIONS = "-Xmx768m -XX:ActiveProcessorCount=2 -XX:-UsePerfData"
             + " -XX:TieredStopAtLevel=1 -Dgngtree.kernels=scalar";
+
+    private static final Duration THREAD_DUMP_TIMEOUT = Duration.ofSeconds(20);
 
     private final NodeConfiguration configuration;
     private final String endpoint;
@@ -137,6 +140,22 @@ public final class NodeProcess {
 
     public void resumeProcess() throws IOException, InterruptedException {
         sendSignal("CONT");
+    }
+
+    /** Writes {@code threads.txt} beside the log, with the virtual threads. A stopped or paused node writes nothing. */
+    public void dumpThreads() throws IOException, InterruptedException {
+        Process current = process;
+        if (current == null) {
+            return;
+        }
+        Process command = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                        String.valueOf(current.pid()),
+                        "Thread.dump_to_file",
+                        faults.getFile().resolveSibling("threads.txt").toString())
+                .start();
+        command.waitFor(THREAD_DUMP_TIMEOUT);
+        command.destroyForcibly();
     }
 
     @Override

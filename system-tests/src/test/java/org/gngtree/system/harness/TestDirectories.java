@@ -9,10 +9,16 @@ import org.gngtree.system.check.FileTrees;
 public final class TestDirectories {
     private TestDirectories() {}
 
-    /** Returns an empty {@code target/runs/NAME}. */
+    /** Returns a new {@code target/runs/NAME}. It names the calling test class, for {@code config/print_node_logs.py}. */
     public static Path createRunDirectory(String name) throws IOException {
         Path directory = Path.of("target", "runs", name).toAbsolutePath();
         FileTrees.deleteTree(directory);
-        return Files.createDirectories(directory).toRealPath();
+        String testClassName = StackWalker.getInstance()
+                .walk(frames -> frames.map(StackWalker.StackFrame::getClassName)
+                        .filter(className -> className.endsWith("IT"))
+                        .findFirst())
+                .orElseThrow();
+        Files.writeString(Files.createDirectories(directory).resolve("test-class.txt"), testClassName);
+        return directory.toRealPath();
     }
 }
