@@ -148,7 +148,7 @@ def test_running_import_sends_keepalives_and_can_be_aborted(client, new_dataset,
     assert client.list_imports() == []
 
 
-@pytest.mark.parametrize("offsets", [np.arange(200), np.arange(200) / 7])
+@pytest.mark.parametrize("offsets", [np.arange(200), np.arange(200) / 400])
 def test_axis_that_collapses_in_float32_needs_allow_rounding(new_dataset, offsets):
     rows = np.column_stack([offsets, 1_700_000_000 + offsets])
 
