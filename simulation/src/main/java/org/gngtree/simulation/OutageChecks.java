@@ -10,6 +10,7 @@ import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.NodeRole;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
@@ -34,6 +35,9 @@ final class OutageChecks {
     /** The documented 30 s, and the time that the request and its reply take to travel. */
     private static final Duration QUERY_ERROR_TIMEOUT = Duration.ofMillis(30_100);
 
+    /** The documented time for which reads continue without a leader and without a majority of the workers. */
+    private static final Duration MIN_REMAINING_LEASE = Duration.ofSeconds(80);
+
     private final SimulatedCluster cluster;
     private final SimulationRandom random;
     private final Trace trace;
@@ -43,6 +47,9 @@ final class OutageChecks {
     private final BuildClient builds;
     private final DatasetWorkload workload;
     private final DatasetHistory dataset;
+
+    /** From this time on, the current outage may have ended the read leases. */
+    private long leaseEndNanos = Long.MAX_VALUE;
 
     OutageChecks(
             SimulatedCluster cluster,
@@ -141,6 +148,8 @@ final class OutageChecks {
     void requireAnswer(SimulatedNode node, QueryRequest request, long minVersion) {
         workload.getQueries()
                 .sendQuery(node, request, false, minVersion)
+                .filter(error -> cluster.getLoop().getNowNanos() < leaseEndNanos
+                        || !String.valueOf(error.getMessage()).contains("has no read lease"))
                 .ifPresent(error -> trace.reportViolation(
                         "availability", "a query on " + node.getName() + " failed: " + error.getMessage()));
     }
@@ -153,6 +162,9 @@ final class OutageChecks {
             client.sleepBetween(Duration.ofMillis(10), Duration.ofSeconds(5));
         }
         List<SimulatedNode> survivors = cluster.listNodes(node -> !victims.contains(node));
+        if (!hasMajority(survivors, NodeRole.COORDINATOR) && !hasMajority(survivors, NodeRole.WORKER)) {
+            leaseEndNanos = cluster.getLoop().getNowNanos() + MIN_REMAINING_LEASE.toNanos();
+        }
         Runnable recovery = disableNodes(victims);
         for (int index = 0; index < QUERY_COUNT; index++) {
             QueryClient queries = workload.getQueries();
@@ -166,6 +178,12 @@ final class OutageChecks {
             client.sleepBetween(Duration.ofMillis(10), Duration.ofSeconds(15));
         }
         recovery.run();
+    }
+
+    private boolean hasMajority(List<SimulatedNode> survivors, NodeRole role) {
+        List<SimulatedNode> nodes =
+                cluster.listNodes(node -> node.getDescriptor().role() == role);
+        return 2 * nodes.stream().filter(survivors::contains).count() > nodes.size();
     }
 
     /** A build must not wait for workers that are unreachable or have a full or slow disk, if others can replace them. */

@@ -12,6 +12,7 @@ import org.gngtree.simulation.check.BuildHistory;
 import org.gngtree.simulation.check.DatasetHistory;
 import org.gngtree.simulation.check.FileMonitor;
 import org.gngtree.simulation.check.LeaderTrafficMeter;
+import org.gngtree.simulation.check.LeaseMonitor;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -52,6 +53,7 @@ public final class Simulation {
         this.buildHistory = new BuildHistory(trace);
         this.builds = new BuildClient(cluster, buildHistory);
         List.of(fileMonitor, trafficMeter, injector).forEach(cluster::addListener);
+        LeaseMonitor.startMonitor(cluster);
         for (int index = 0; index < scenario.datasetCount(); index++) {
             DatasetHistory history = new DatasetHistory(trace, "dataset-" + index, scenario.dimension());
             workloads.add(new DatasetWorkload(cluster, history, buildHistory, builds, scenario.rowCount()));

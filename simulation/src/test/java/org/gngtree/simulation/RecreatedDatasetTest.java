@@ -26,7 +26,6 @@ import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Deletes and recreates a dataset while one worker cannot learn of it, and sends that worker every read that it serves
@@ -95,7 +94,6 @@ class RecreatedDatasetTest {
 
     /** See journal/K13-stale-reads-without-time-bound.md. */
     @Test
-    @ExpectedToFail("K13: a node that is cut off from all others reads from a deleted dataset without a time bound")
     void cutOffWorkerRefusesTheDeletedDatasetWithinTenMinutes() {
         scenario.runChecks(() -> importRows(OLD_ROW_COUNT), () -> {
             Catalog catalog = scenario.cluster.getCommittedCatalog();

@@ -13,6 +13,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.kernel.Hashes;
@@ -44,6 +45,7 @@ public record Catalog(
         long lastId,
         @Nullable Integer featureLevel,
         SortedMap<String, Member> members,
+        MemberChanges memberChanges,
         SortedMap<String, Dataset> datasets,
         SortedMap<Long, Import> imports,
         SortedMap<Long, Build> builds,
@@ -67,6 +69,7 @@ public record Catalog(
             0,
             null,
             TreePMap.empty(),
+            MemberChanges.NONE,
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
@@ -84,6 +87,8 @@ public record Catalog(
         // Absent in a snapshot of format 2.
         leaderStarts = Objects.requireNonNullElse(leaderStarts, List.of());
         members = TreePMap.fromSortedMap(members);
+        // Absent up to format 5.
+        memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.NONE);
         datasets = TreePMap.fromSortedMap(datasets);
         imports = TreePMap.fromSortedMap(imports);
         builds = TreePMap.fromSortedMap(builds);
@@ -150,6 +155,14 @@ public record Catalog(
 
     public int resolveFeatureLevel() {
         return Objects.requireNonNullElse(featureLevel, FeatureLevels.INITIAL_LEVEL);
+    }
+
+    /** Returns all workers, in name order. */
+    public List<String> listWorkers() {
+        return members.values().stream()
+                .filter(member -> member.descriptor().role() == NodeRole.WORKER)
+                .map(member -> member.descriptor().name())
+                .toList();
     }
 
     /** Returns the workers that are not draining, in name order. */

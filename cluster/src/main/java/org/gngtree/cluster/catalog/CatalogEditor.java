@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -17,6 +18,7 @@ public final class CatalogEditor {
     private long lastId;
     private @Nullable Integer featureLevel;
     private TreePMap<String, Member> members;
+    private MemberChanges memberChanges;
     private TreePMap<String, Dataset> datasets;
     private TreePMap<Long, Import> imports;
     private TreePMap<Long, Build> builds;
@@ -36,6 +38,7 @@ public final class CatalogEditor {
         lastId = Math.max(base.lastId(), term - term % ReplicatedLog.TERMS_PER_EPOCH);
         members = TreePMap.fromSortedMap(base.members());
         featureLevel = base.featureLevel();
+        memberChanges = base.memberChanges();
         datasets = TreePMap.fromSortedMap(base.datasets());
         imports = TreePMap.fromSortedMap(base.imports());
         builds = TreePMap.fromSortedMap(base.builds());
@@ -62,6 +65,7 @@ public final class CatalogEditor {
                 lastId,
                 featureLevel,
                 members,
+                memberChanges,
                 datasets,
                 imports,
                 builds,
@@ -177,6 +181,10 @@ public final class CatalogEditor {
         if (members.containsKey(memberName)) {
             orphanReports = orphanReports.plus(memberName, report);
         }
+    }
+
+    void updateMemberChanges(UnaryOperator<MemberChanges> update) {
+        memberChanges = update.apply(memberChanges);
     }
 
     void removeMember(String name) {

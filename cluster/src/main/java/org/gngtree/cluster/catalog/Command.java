@@ -11,6 +11,7 @@ import org.gngtree.api.ApiException;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
 @JsonSubTypes({
     @JsonSubTypes.Type(MemberCommands.RegisterNodes.class),
+    @JsonSubTypes.Type(MemberCommands.ConfirmJoins.class),
     @JsonSubTypes.Type(MemberCommands.InitializeReplicaCount.class),
     @JsonSubTypes.Type(MemberCommands.SetDraining.class),
     @JsonSubTypes.Type(MemberCommands.RemoveNode.class),

@@ -89,6 +89,7 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 catalog.lastId(),
                 catalog.featureLevel(),
                 catalog.members(),
+                catalog.memberChanges(),
                 TreePMap.empty(),
                 TreePMap.empty(),
                 TreePMap.empty(),

@@ -6,14 +6,24 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that change nodes and replica placement. */
 public final class MemberCommands {
     private MemberCommands() {}
 
-    /** Adds nodes or updates their descriptions. It skips a node that does not support the feature level. */
-    public record RegisterNodes(List<Registration> registrations) implements Command {
+    /**
+     * Adds nodes or updates their descriptions. It skips a node that does not support the feature level.
+     *
+     * @param recordsJoins whether the command updates {@link MemberChanges#joinRevisions}; null up to catalog format 5
+     */
+    public record RegisterNodes(
+            List<Registration> registrations, @Nullable Boolean recordsJoins) implements Command {
+        public RegisterNodes(List<Registration> registrations) {
+            this(registrations, true);
+        }
+
         @Override
         public long applyTo(CatalogEditor editor) {
             int level = selectFeatureLevel(editor.getBase());
@@ -24,6 +34,9 @@ public final class MemberCommands {
                 }
                 Member previous =
                         editor.getBase().members().get(registration.descriptor().name());
+                if (Boolean.TRUE.equals(recordsJoins)) {
+                    recordJoin(editor, registration.descriptor(), previous);
+                }
                 editor.putMember(new Member(
                         registration.descriptor(),
                         registration.taskSlotCount(),
@@ -43,6 +56,26 @@ public final class MemberCommands {
                             .min()
                             .orElse(FeatureLevels.INITIAL_LEVEL)
                     : base.resolveFeatureLevel();
+        }
+
+        /** A node that misses an addition before the first dataset has nothing from which to answer. */
+        private static void recordJoin(CatalogEditor editor, NodeDescriptor node, @Nullable Member previous) {
+            Catalog base = editor.getBase();
+            boolean isNew = previous == null || previous.descriptor().resolveGeneration() != node.resolveGeneration();
+            boolean hasHadDataset =
+                    !base.datasets().isEmpty() || !base.tombstones().isEmpty();
+            if (node.role() == NodeRole.WORKER && isNew && hasHadDataset) {
+                editor.updateMemberChanges(changes -> changes.withJoin(node.name(), base.revision() + 1));
+            }
+        }
+    }
+
+    /** Records that, for each worker added up to {@code revision}, a majority of the earlier workers has applied the addition. */
+    public record ConfirmJoins(long revision) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            editor.updateMemberChanges(changes -> changes.withJoinsAfter(revision));
+            return 0;
         }
     }
 

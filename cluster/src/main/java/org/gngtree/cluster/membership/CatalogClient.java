@@ -121,7 +121,7 @@ public final class CatalogClient {
     }
 
     /** Returns whether the reply to the next heartbeat is at most {@code maxDelay} late. */
-    boolean hasLeaderContact(Duration maxDelay) {
+    public boolean hasLeaderContact(Duration maxDelay) {
         Long syncNanoTime = lastSyncNanoTime;
         return isSynchronized
                 && syncNanoTime != null

@@ -104,6 +104,11 @@ public final class Leadership {
         return stateMachine.getCatalog();
     }
 
+    /** Returns once {@link #getCatalog} includes every command committed before the call, or throws. */
+    public void awaitReadBarrier() {
+        awaitLog(log.awaitReadBarrier());
+    }
+
     /** Waits until the catalog has left {@code revision} or {@code timeout} has passed. */
     public void awaitChange(long revision, Duration timeout) {
         CompletableFuture<Boolean> nextChange = stateMachine.getNextChange();

@@ -13,6 +13,8 @@ import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.IngestServices;
+import org.gngtree.cluster.lease.LeaseRenewer;
+import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.CatalogGossip;
 import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
@@ -66,6 +68,7 @@ public final class ClusterNode {
     private final DiskProbe diskProbe;
     private final ReplicaReconciler reconciler;
     private final OrphanDrainer orphanDrainer;
+    private final ReadLease readLease;
     private final CatalogReader catalogReader;
     private final VersionLoader versionLoader;
     private final RowServices rows;
@@ -108,7 +111,8 @@ public final class ClusterNode {
         orphanDrainer = new OrphanDrainer(node, store, transfer, replicator, orphans, orphanService);
         Conversions conversions = new ShardConversions();
         reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe, orphans, conversions);
-        catalogReader = new CatalogReader(node);
+        readLease = new ReadLease(node);
+        catalogReader = new CatalogReader(node, readLease);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
         rowPreloader = new RowPreloader(node, store, shardRoles);
         cellRefiller = new CellFileRefiller(node, store, manifests, shards, shardRoles, rows);
@@ -140,11 +144,11 @@ public final class ClusterNode {
                         new VersionVerifier(node, store, manifests, rows.getInputRows()),
                         versionLoader,
                         new TreeBrowser(node, catalogReader, manifests, shards)),
-                new NodeBuildApi(node, profiler),
                 new NodeUpgradeApi(node),
+                new NodeBuildApi(node, readLease, profiler),
                 new NodeScheduleApi(node),
                 orphanService,
-                new NodeMemberApi(node, new QueryStatisticsCollector(node, queryCounters), coordinator));
+                new NodeMemberApi(node, readLease, new QueryStatisticsCollector(node, queryCounters), coordinator));
     }
 
     /** Starts the node in the background. */
@@ -169,6 +173,7 @@ public final class ClusterNode {
                     .start();
             new CatalogGossip(node).start();
             quorumRead.start();
+            new LeaseRenewer(node, readLease).start();
             startMaintenance("Detecting pauses", catalogReader::checkForPause);
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
             if (coordinator == null) {

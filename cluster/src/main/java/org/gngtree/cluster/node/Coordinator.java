@@ -15,6 +15,8 @@ import org.gngtree.cluster.build.ShardRebuilder;
 import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.ingest.ImportSupervisor;
+import org.gngtree.cluster.lease.JoinConfirmer;
+import org.gngtree.cluster.lease.LeaseGrantor;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.LeaderRequest;
@@ -76,6 +78,9 @@ final class Coordinator {
                                     throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
                                 })
                                 .join());
+        LeaseGrantor grantor =
+                new LeaseGrantor(node, () -> requireLeadership().awaitReadBarrier(), stateMachine::getCatalog);
+        registerLeaderHandler(LeaseGrantor.GRANT, (_, _) -> grantor.grantLease());
         registerLeaderHandler(LeaderMethods.SYNC, Leadership::handleSync);
         registerLeaderHandler(LeaderMethods.CONFIRM_RECEIPT, Leadership::confirmReceipt);
         registerLeaderHandler(LeaderMethods.REGISTER, Leadership::registerNode);
@@ -189,6 +194,11 @@ final class Coordinator {
                 isCurrent,
                 MAINTENANCE_INTERVAL,
                 () -> OrphanService.recordReports(leadership));
+        tasks.repeatWhile(
+                "Confirming added workers",
+                isCurrent,
+                JoinConfirmer.INTERVAL,
+                () -> JoinConfirmer.confirmJoins(node, leadership));
         tasks.repeatWhile("Repairing input", isCurrent, MAINTENANCE_INTERVAL, repair::runPass);
         tasks.repeatWhile("Aborting stalled imports", isCurrent, MAINTENANCE_INTERVAL, supervisor::abortStalledImports);
         tasks.repeatWhile(

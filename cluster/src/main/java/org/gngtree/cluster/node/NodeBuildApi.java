@@ -10,6 +10,7 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.RequestCommands;
+import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** A node's implementation of {@link BuildApi}. */
 final class NodeBuildApi implements BuildApi {
     private final NodeContext node;
+    private final ReadLease lease;
     private final CatalogClient catalogClient;
     private final WriteRequests writes;
     private final BuildProfiler profiler;
 
-    NodeBuildApi(NodeContext node, BuildProfiler profiler) {
+    NodeBuildApi(NodeContext node, ReadLease lease, BuildProfiler profiler) {
         this.node = node;
+        this.lease = lease;
         this.catalogClient = node.catalogClient();
         this.writes = new WriteRequests(node);
         this.profiler = profiler;
@@ -54,6 +57,7 @@ final class NodeBuildApi implements BuildApi {
 
     @Override
     public BuildProfile getBuildProfile(long buildId) {
+        lease.awaitValidity();
         return profiler.collectProfile(buildId);
     }
 

@@ -9,6 +9,7 @@ import org.gngtree.api.Release;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.NodeContext;
@@ -19,13 +20,19 @@ import org.jspecify.annotations.Nullable;
 /** A node's implementation of {@link MemberApi}. */
 final class NodeMemberApi implements MemberApi {
     private final NodeContext node;
+    private final ReadLease lease;
     private final CatalogClient catalogClient;
     private final WriteRequests writes;
     private final QueryStatisticsCollector queryStatistics;
     private final @Nullable Coordinator coordinator;
 
-    NodeMemberApi(NodeContext node, QueryStatisticsCollector queryStatistics, @Nullable Coordinator coordinator) {
+    NodeMemberApi(
+            NodeContext node,
+            ReadLease lease,
+            QueryStatisticsCollector queryStatistics,
+            @Nullable Coordinator coordinator) {
         this.node = node;
+        this.lease = lease;
         this.catalogClient = node.catalogClient();
         this.writes = new WriteRequests(node);
         this.queryStatistics = queryStatistics;
@@ -37,9 +44,11 @@ final class NodeMemberApi implements MemberApi {
         return new NodeStatus(
                 node.getName(),
                 node.self().role(),
-                catalogClient.isSynchronized() && node.getCatalog().members().containsKey(node.getName()),
+                lease.isValid() && node.getCatalog().members().containsKey(node.getName()),
                 coordinator != null && coordinator.isLeader(),
                 coordinator != null && coordinator.isVoting(),
+                lease.getRemainingSeconds(),
+                node.getCatalog().revision(),
                 Kernels.getName(),
                 Release.NUMBER);
     }

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * there is evidence that the replica is out of date. Thread-safe. See journal/stale-reads.md.
  *
  * <ul>
+ *   <li>Without a {@link ReadLease}, the read fails.
  *   <li>If the client has seen a later generation of the dataset, the read waits for it or for the leader's catalog.
  *   <li>If this process was paused, reads wait for one update, for at most {@link #UPDATE_TIMEOUT}.
  * </ul>
@@ -25,13 +27,15 @@ public final class CatalogReader {
     private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeContext node;
+    private final ReadLease lease;
     private volatile CompletableFuture<?> update = CompletableFuture.completedFuture(true);
 
     /** Written after {@link #update}, and read before it. */
     private volatile long lastCheckNanoTime;
 
-    public CatalogReader(NodeContext node) {
+    public CatalogReader(NodeContext node, ReadLease lease) {
         this.node = node;
+        this.lease = lease;
         lastCheckNanoTime = node.scheduler().getNanoTime();
     }
 
@@ -47,6 +51,7 @@ public final class CatalogReader {
     /** Applies {@code lookup} to the replica, or to the latest catalog if the replica is out of date or the lookup fails. */
     public <T> T lookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
         checkForPause();
+        lease.awaitValidity();
         update.join();
         Catalog catalog =
                 node.catalogClient().awaitCatalog(candidate -> hasGeneration(candidate, dataset, knownGeneration));
@@ -57,7 +62,7 @@ public final class CatalogReader {
 
     /** Returns what {@link #lookUp} would return if that does not block. */
     public <T> Optional<T> tryLookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
-        boolean isUsable = node.catalogClient().isSynchronized()
+        boolean isUsable = lease.isValid()
                 && !wasPaused()
                 && update.isDone()
                 && hasGeneration(node.getCatalog(), dataset, knownGeneration);

@@ -49,8 +49,11 @@ public final class MetricsExporter {
             var gauges = new Gauges(registry);
             monitors.memory().listUsage().forEach(usage -> addMemoryMetrics(gauges, usage));
             NodeStatus node = api.getNodeStatus();
-            gauges.addFlag(
-                    "gngtree.node.ready", "Whether the node has the current catalog and is registered", node.ready());
+            gauges.addFlag("gngtree.node.ready", "Whether the node has a read lease and is registered", node.ready());
+            gauges.addValue(
+                    "gngtree.node.read.lease.seconds",
+                    "The remaining time of the read lease; at 0 the node refuses reads",
+                    node.readLeaseSeconds());
             gauges.addFlag("gngtree.node.leader", "Whether the node is the leader", node.leader());
             gauges.addFlag("gngtree.node.voting", "Whether the node takes part in elections", node.voting());
             if (node.leader()) {

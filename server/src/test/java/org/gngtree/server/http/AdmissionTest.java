@@ -50,7 +50,8 @@ class AdmissionTest {
             holdRequests(fixture, QUERY, 0, limits.maxQueryCount());
             assertProblem(fixture.sendRequest(QUERY, ""), ErrorCode.OVERLOADED, "concurrent queries");
             fixture.results.put(
-                    "getNodeStatus", new NodeStatus("worker-0", NodeRole.WORKER, true, false, true, "scalar", "1"));
+                    "getNodeStatus",
+                    new NodeStatus("worker-0", NodeRole.WORKER, true, false, true, 100, 1, "scalar", "1"));
             for (String path : List.of("/v1/node", "/metrics", "/")) {
                 assertThat(fixture.sendRequest("GET " + path, "").statusCode()).isEqualTo(200);
             }

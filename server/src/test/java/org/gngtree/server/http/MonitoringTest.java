@@ -89,6 +89,7 @@ class MonitoringTest {
                         "{method=\"POST\",outcome=\"ok\",route=\"/v1/datasets/{name}/query\"} 1.0",
                         "outcome=\"invalid_request\"",
                         "outcome=\"unavailable\"",
+                        "gngtree_node_read_lease_seconds 100.0",
                         "gngtree_node_ready 1.0")
                 .containsPattern("disk_free_bytes\\{.*} \\d")
                 .containsPattern("jvm_memory_used_bytes\\{.*} \\d")
@@ -234,7 +235,16 @@ class MonitoringTest {
     private void setNodeStatus(boolean ready, boolean leader) {
         fixture.results.put(
                 "getNodeStatus",
-                new NodeStatus("coordinator-0", NodeRole.COORDINATOR, ready, leader, true, "scalar", "1.2.3"));
+                new NodeStatus(
+                        "coordinator-0",
+                        NodeRole.COORDINATOR,
+                        ready,
+                        leader,
+                        true,
+                        ready ? 100 : 0,
+                        1,
+                        "scalar",
+                        "1.2.3"));
     }
 
     private void failCall(String methodName) {

@@ -24,11 +24,12 @@ public final class SimulatedProcess implements Scheduler {
 
     private final EventLoop loop;
     private final Machine machine;
-    private final long nanoTimeOrigin;
     private final Thread.UncaughtExceptionHandler exceptionHandler;
     private final List<Runnable> deferredActions = new ArrayList<>();
     private final CompletableFuture<Void> exit = new CompletableFuture<>();
     private boolean paused;
+    private long nanoTimeOrigin;
+    private double clockRate = 1;
 
     SimulatedProcess(EventLoop loop, Machine machine) {
         this.loop = loop;
@@ -99,7 +100,14 @@ public final class SimulatedProcess implements Scheduler {
 
     @Override
     public long getNanoTime() {
-        return nanoTimeOrigin + loop.getNowNanos();
+        return nanoTimeOrigin + (long) (loop.getNowNanos() * clockRate);
+    }
+
+    /** Makes the monotonic clock advance at {@code rate} times the true rate. Timers are not affected. */
+    public void setClockRate(double rate) {
+        long nanoTime = getNanoTime();
+        clockRate = rate;
+        nanoTimeOrigin += nanoTime - getNanoTime();
     }
 
     @Override
