@@ -93,16 +93,23 @@ final class RowFileScenario {
 
     /** Stops the cluster when a build has started, and removes the row file format from its log entry, as release 0.3.0 wrote it. */
     void buildVersionWithoutRowFileIds() {
-        long buildId = submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
-        while (cluster.getCommittedCatalog().requireBuild(buildId).state() == BuildState.QUEUED) {
+        // A submission that is retried can return after the build has written its files.
+        CompletableFuture<Void> submission =
+                scripted.client.startTask(() -> submitBuild(ExecutionPlan.RowFiles.ON_BUILDER));
+        while (cluster.getCommittedCatalog().findProgressingBuild().isEmpty()) {
             scripted.client.sleep(Duration.ofMillis(1));
         }
+        long buildId = cluster.getCommittedCatalog()
+                .findProgressingBuild()
+                .orElseThrow()
+                .id();
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
         cluster.rewriteLog(command -> command instanceof BuildCommands.StartBuild start
                 ? new BuildCommands.StartBuild(
                         start.buildId(), start.subtreeRowLimit(), start.contentHash(), null, null)
                 : command);
         cluster.getNodes().forEach(cluster::startNode);
+        submission.join();
         assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
         assertThat(listRowFiles().values())
                 .isNotEmpty()
