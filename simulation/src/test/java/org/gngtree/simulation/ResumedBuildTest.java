@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -49,9 +50,11 @@ class ResumedBuildTest {
                     Objects.requireNonNull(cluster.getLogGroup().findLeader()).getName());
             refusesSyncs = name -> !name.equals(leader.getName());
             // A replica that has the latest revision needs no synchronization, so the followers must miss a command.
-            for (int versionCount = 2; versionCount <= 5; versionCount++) {
-                setRetention(leader, versionCount);
-            }
+            // Each call waits for the followers, so in sequence they could outlast the build.
+            IntStream.rangeClosed(2, 5)
+                    .mapToObj(versionCount -> scripted.client.startTask(() -> setRetention(leader, versionCount)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
 
             leader.getMachine().killProcess();
             workers.forEach(worker -> worker.getMachine().setBackgroundSlowdown(1));
