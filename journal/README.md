@@ -38,6 +38,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [row-masks](row-masks.md) | Excluding rows before they can tighten a bound |
 | | [index-format-2](index-format-2.md) | One planned format for attribute frames, streamed subtrees and kept codebooks |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
+| | [dataset-revisions](dataset-revisions.md) | Snapshots, and a revision that no answer goes below |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [lost-input](lost-input.md) | Restoring lost chunks, and checking the input before a deletion |
 | | [zone-spread](zone-spread.md) | One zone per replica, and the choice of repair targets |
@@ -50,6 +51,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [lost-history](lost-history.md) | Content-named builds, and stopping when the catalog has lost commands |
 | | [migration](migration.md) | Converting the shard files of 0.1.0, row files, and verifying codes |
 | | [release-numbers](release-numbers.md) | One release number, and refusing nodes of another |
+| | [feature-levels](feature-levels.md) | Admitting nodes by feature level, and strict decoding |
 | | [transport](transport.md) | Framing and TLS |
 | | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
 | | [remote-rows](remote-rows.md) | Searching without a row file, and which indexes stay resident |
@@ -63,6 +65,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [import-space](import-space.md) | Admitting and aborting imports by disk space |
 | | [schedule-clock](schedule-clock.md) | Schedules under clock jumps, and the cron syntax |
 | Interfaces | [command-line](command-line.md) | Generators, failover and start-up |
+| | [api-resources](api-resources.md) | One interface per resource |
 | | [python-client](python-client.md) | The client's HTTP layer |
 | | [python-schema-binding](python-schema-binding.md) | Matching data frames by exact names in the client |
 | | [dashboard-diagnosis](dashboard-diagnosis.md) | Stragglers, and nodes after an election |

@@ -292,3 +292,7 @@ def test_waiting_ends_at_the_timeout_or_on_cancellation(cluster, client, new_dat
 
     with pytest.raises(gngtree.BuildError, match="was cancelled"):
         client.wait_for_build(build.id)
+
+
+def test_finalize_upgrade_returns_the_feature_level(cluster):
+    assert cluster.create_client().finalize_upgrade() == 1

@@ -13,6 +13,7 @@ from ._http import HttpSender
 from ._orphans import Orphans
 from ._records import Build, DatasetStatus, OpenImport, parse_build, parse_dataset_status, parse_open_import
 from ._request import Request, create_write
+from ._revisions import KnownRevisions
 
 _BUILD_POLL_INTERVAL_SECONDS = 0.25
 
@@ -59,6 +60,7 @@ class Client:
         endpoint_list = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self._caller = FailoverCaller(endpoint_list, self._sender, failover_timeout, retry_timeout)
         self._generations = KnownGenerations()
+        self._revisions = KnownRevisions()
 
     def __enter__(self) -> "Client":
         return self
@@ -72,7 +74,7 @@ class Client:
 
     def get_dataset(self, name: str) -> Dataset:
         """Returns a handle without sending a request. The first import creates the dataset."""
-        return Dataset(self._caller, self._generations, name)
+        return Dataset(self._caller, self._generations, self._revisions, name)
 
     def list_datasets(self) -> list[DatasetStatus]:
         snapshot = self._generations.get_snapshot()

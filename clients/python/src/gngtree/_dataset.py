@@ -26,6 +26,7 @@ from ._records import (
 )
 from ._request import Request, create_idempotency_header, encode_json
 from ._results import Hits, Neighbors, merge_pages, stack_neighbors
+from ._revisions import KnownRevisions
 from ._search import collect_hits, iterate_neighbors, iterate_pages
 
 # Bounds the size of a reply, which both sides hold in memory.
@@ -37,11 +38,14 @@ class Dataset:
 
     Every search is exact and is answered by one version of the index, however many requests it takes. `version`
     selects that version, and `min_version` is the oldest one that may answer; the default is the latest one.
+    `min_revision` is the oldest revision that may answer; the client raises it to the highest of its earlier answers.
     Coordinates are rounded to float32, and distances are squared Euclidean distances in float64.
     The columns of a data frame and the elements of a Series are matched to the dataset's column names.
     """
 
-    def __init__(self, caller: FailoverCaller, generations: KnownGenerations, name: str) -> None:
+    def __init__(
+        self, caller: FailoverCaller, generations: KnownGenerations, revisions: KnownRevisions, name: str
+    ) -> None:
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}", name):
             raise ValueError(
                 "a dataset name has 1 to 128 letters, digits, '.', '_' or '-', "
@@ -50,6 +54,7 @@ class Dataset:
         self.name = name
         self._caller = caller
         self._generations = generations
+        self._revisions = revisions
         self._path = f"/datasets/{name}"
 
     def __repr__(self) -> str:
@@ -135,7 +140,13 @@ class Dataset:
         return parse_build(self._caller.execute_request(request))
 
     def search(
-        self, queries: ArrayLike, k: int, *, version: int | None = None, min_version: int | None = None
+        self,
+        queries: ArrayLike,
+        k: int,
+        *,
+        version: int | None = None,
+        min_version: int | None = None,
+        min_revision: int | None = None,
     ) -> Neighbors:
         """Returns the `k` nearest rows of each query: `distances, ids = dataset.search(queries, k)`.
 
@@ -146,7 +157,7 @@ class Dataset:
             raise ValueError(f"k must be between 1 and {MAX_K}, got {k}")
         vectors = self._convert_coordinates("queries", queries, 1, 2)
         matrix = np.atleast_2d(vectors)
-        version_fields: JsonObject = {"version": version, "min_version": min_version}
+        version_fields: JsonObject = {"version": version, "min_version": min_version, "min_revision": min_revision}
         answers = collect_hits(lambda: iterate_neighbors(self._send_query, matrix, k, version_fields))
         return stack_neighbors(answers, (*vectors.shape[:-1], k))
 
@@ -158,6 +169,7 @@ class Dataset:
         squared_radius: float | None = None,
         version: int | None = None,
         min_version: int | None = None,
+        min_revision: int | None = None,
     ) -> Hits:
         """Returns all rows whose squared distance from `vector` is at most `radius * radius`, or `squared_radius`.
 
@@ -166,17 +178,32 @@ class Dataset:
         return merge_pages(
             collect_hits(
                 lambda: self.iterate_radius_pages(
-                    vector, radius, squared_radius=squared_radius, version=version, min_version=min_version
+                    vector,
+                    radius,
+                    squared_radius=squared_radius,
+                    version=version,
+                    min_version=min_version,
+                    min_revision=min_revision,
                 )
             )
         )
 
     def search_box(
-        self, lower: ArrayLike, upper: ArrayLike, *, version: int | None = None, min_version: int | None = None
+        self,
+        lower: ArrayLike,
+        upper: ArrayLike,
+        *,
+        version: int | None = None,
+        min_version: int | None = None,
+        min_revision: int | None = None,
     ) -> Hits:
         """Returns all rows within the bounds, inclusive."""
         return merge_pages(
-            collect_hits(lambda: self.iterate_box_pages(lower, upper, version=version, min_version=min_version))
+            collect_hits(
+                lambda: self.iterate_box_pages(
+                    lower, upper, version=version, min_version=min_version, min_revision=min_revision
+                )
+            )
         )
 
     def iterate_radius_pages(
@@ -188,12 +215,18 @@ class Dataset:
         page_size: int = _DEFAULT_PAGE_SIZE,
         version: int | None = None,
         min_version: int | None = None,
+        min_revision: int | None = None,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_radius` in pages of ascending id ranges. Only the first page can be empty."""
         query = {"type": "radius", "vector": self._encode_vector("vector", vector)} | _encode_radius(
             radius, squared_radius
         )
-        return iterate_pages(self._send_query, query, page_size, {"version": version, "min_version": min_version})
+        return iterate_pages(
+            self._send_query,
+            query,
+            page_size,
+            {"version": version, "min_version": min_version, "min_revision": min_revision},
+        )
 
     def iterate_box_pages(
         self,
@@ -203,6 +236,7 @@ class Dataset:
         page_size: int = _DEFAULT_PAGE_SIZE,
         version: int | None = None,
         min_version: int | None = None,
+        min_revision: int | None = None,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_box` in pages of ascending id ranges. Only the first page can be empty."""
         query = {
@@ -210,7 +244,12 @@ class Dataset:
             "lower": self._encode_vector("lower", lower),
             "upper": self._encode_vector("upper", upper),
         }
-        return iterate_pages(self._send_query, query, page_size, {"version": version, "min_version": min_version})
+        return iterate_pages(
+            self._send_query,
+            query,
+            page_size,
+            {"version": version, "min_version": min_version, "min_revision": min_revision},
+        )
 
     def get_row(self, row_id: int) -> NDArray[np.float32]:
         """Returns the stored vector of a row. The row need not be indexed yet."""
@@ -235,6 +274,9 @@ class Dataset:
         return coordinates
 
     def _send_query(self, suffix: str, fields: JsonObject) -> JsonObject:
+        return self._revisions.fetch_answers(self.name, fields, partial(self._send_with_generation, suffix))
+
+    def _send_with_generation(self, suffix: str, fields: JsonObject) -> JsonObject:
         snapshot = self._generations.get_snapshot()
         body = encode_json(fields | {"known_generation": snapshot.get_generation(self.name)})
         reply = self._caller.execute_request(Request("POST", self._path + suffix, body))

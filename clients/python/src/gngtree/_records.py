@@ -22,6 +22,7 @@ class DatasetStatus:
 
     `generation` is greater than that of any deleted dataset that had the same name and any rows.
     `column_names` are the vector columns of the schema, and are empty if its axes are known by position only.
+    `revision` grows with each import and file removal, and never decreases for a dataset name.
     """
 
     name: str
@@ -33,6 +34,7 @@ class DatasetStatus:
     column_names: tuple[str, ...]
     normalized: bool
     label_column: str | None = None
+    revision: int = 0
 
 
 @dataclass(frozen=True)
@@ -63,7 +65,7 @@ class ImportedFile:
 
 @dataclass(frozen=True)
 class Build:
-    """The status of a build. `version` and the fields after it are set once it has committed."""
+    """The status of a build. The fields from `version` to `network_bytes` are set once it has committed."""
 
     id: int
     dataset: str
@@ -80,6 +82,7 @@ class Build:
     elapsed_seconds: float | None = None
     phase_seconds: dict[str, float] | None = None
     network_bytes: int | None = None
+    revision: int | None = None
 
 
 def parse_build(reply: JsonObject) -> Build:

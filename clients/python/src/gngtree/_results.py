@@ -18,21 +18,25 @@ class Neighbors(tuple[Distances, Ids]):
     """The result of a k-nearest-neighbour search, which unpacks as `distances, ids`.
 
     The last axis has length k and is ordered by (distance, id). If the version has fewer than k rows, the remaining
-    entries are infinity, -1 and None. `labels` is None for a dataset without labels, and `version` is None if there
-    were no queries.
+    entries are infinity, -1 and None. `labels` is None for a dataset without labels, and `version` and `revision`
+    are None if there were no queries. If the search took several requests, `revision` is that of the first.
     """
 
     labels: Labels | None
     version: int | None
+    revision: int | None
 
-    def __new__(cls, distances: Distances, ids: Ids, labels: Labels | None, version: int | None) -> "Neighbors":
+    def __new__(
+        cls, distances: Distances, ids: Ids, labels: Labels | None, version: int | None, revision: int | None = None
+    ) -> "Neighbors":
         neighbors = super().__new__(cls, (distances, ids))
         neighbors.labels = labels
         neighbors.version = version
+        neighbors.revision = revision
         return neighbors
 
     def __getnewargs__(self) -> tuple[Any, ...]:
-        return self.distances, self.ids, self.labels, self.version
+        return self.distances, self.ids, self.labels, self.version, self.revision
 
     @property
     def distances(self) -> Distances:
@@ -54,6 +58,7 @@ class Hits:
     distances: Distances | None
     labels: Labels | None
     version: int
+    revision: int
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -66,6 +71,7 @@ def parse_hits(answer: JsonObject) -> Hits:
         distances=None if distances is None else np.array(distances, dtype=np.float64),
         labels=None if labels is None else np.array(labels, dtype=np.object_),
         version=answer["version"],
+        revision=answer["revision"],
     )
 
 
@@ -75,9 +81,11 @@ def merge_pages(pages: Sequence[Hits]) -> Hits:
     distances = _concatenate_present([page.distances for page in pages])
     labels = _concatenate_present([page.labels for page in pages])
     if distances is None:
-        return Hits(ids, None, labels, pages[0].version)
+        return Hits(ids, None, labels, pages[0].version, pages[0].revision)
     order = np.lexsort((ids, distances))
-    return Hits(ids[order], distances[order], None if labels is None else labels[order], pages[0].version)
+    return Hits(
+        ids[order], distances[order], None if labels is None else labels[order], pages[0].version, pages[0].revision
+    )
 
 
 def stack_neighbors(answers: Sequence[Hits], shape: tuple[int, ...]) -> Neighbors:
@@ -97,6 +105,7 @@ def stack_neighbors(answers: Sequence[Hits], shape: tuple[int, ...]) -> Neighbor
         ids.reshape(shape),
         None if labels is None else labels.reshape(shape),
         answers[0].version if answers else None,
+        answers[0].revision if answers else None,
     )
 
 

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param attributes for each attribute that the query names, one value per id: null, a {@link Long}, or a {@link String},
  *     which for a date has the form YYYY-MM-DD
  * @param explain present if the query asked for it
- * @param generation see {@link DatasetStatus#generation}; absent for a local index
+ * @param generation see {@link DatasetStatus#generation}; absent for a local index, like the two next fields
+ * @param revision the {@link DatasetStatus#revision} that the answer applied
+ * @param clusterId the cluster in which that revision counts
  */
 public record Answer(
         long version,
@@ -21,10 +23,12 @@ public record Answer(
         @Nullable Map<String, List<@Nullable Object>> attributes,
         double elapsedSeconds,
         @Nullable Explanation explain,
-        @Nullable Long generation) {
+        @Nullable Long generation,
+        @Nullable Long revision,
+        @Nullable String clusterId) {
 
     /** Creates an answer without labels. */
     public Answer(long version, long[] ids, double @Nullable [] squaredDistances, double elapsedSeconds) {
-        this(version, ids, squaredDistances, null, null, elapsedSeconds, null, null);
+        this(version, ids, squaredDistances, null, null, elapsedSeconds, null, null, null, null);
     }
 }

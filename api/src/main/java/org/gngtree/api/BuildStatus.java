@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The status of a build.
  *
+ * @param revision the dataset's revision at submission; absent for a build of a release before 0.5.0
  * @param rowCount the rows of the dataset at submission, which are the input of the build
  * @param progress 0 to 1; never decreases, and is 1 only when the build is committed
  * @param waitingReason why the build cannot proceed at present
@@ -20,6 +21,7 @@ public record BuildStatus(
         long seed,
         int leafSize,
         long rowCount,
+        @Nullable Long revision,
         Instant submitTime,
         BuildState state,
         double progress,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param normalized whether every row was scaled to length 1
  * @param generation greater than that of any deleted dataset that had the same name and any rows. A read that names it
  *     as its {@code knownGeneration} is never answered from such a dataset, even by a node that has missed the deletion.
+ * @param revision grows with each import and file removal, and never decreases for a dataset name
  * @param firstBuildId builds with a lower id read none of the dataset's files, such as those of a deleted dataset with the same name
  * @param columnAliases the other column names of later imports, and the {@link ImportRequest#titleWords} of the first
  *     file; null if there are none. Columns that permute one of these lists are not in the order of the axes.
@@ -26,6 +27,7 @@ public record DatasetStatus(
         boolean normalized,
         List<Version> versions,
         long generation,
+        long revision,
         long firstBuildId,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<String>> columnAliases) {
 
@@ -51,6 +53,7 @@ public record DatasetStatus(
                 normalized,
                 versions,
                 generation,
+                0,
                 firstBuildId,
                 null);
     }

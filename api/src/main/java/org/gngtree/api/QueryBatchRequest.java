@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the exact version to search; by default the latest one
  * @param minVersion the oldest version that may answer
  * @param knownGeneration see {@link DatasetStatus#generation}; the Java client sets it
+ * @param minRevision the oldest {@link Answer#revision} that may answer; the Java client raises it to the highest that it has seen
+ * @param knownClusterId if given, a cluster with another id ignores {@code minRevision}; the Java client sets it
  * @param timeoutSeconds the timeout of the whole batch
  * @param attributes the attribute columns whose values come with each hit
  */
@@ -18,6 +20,8 @@ public record QueryBatchRequest(
         @Nullable Long version,
         @Nullable Long minVersion,
         @Nullable Long knownGeneration,
+        @Nullable Long minRevision,
+        @Nullable String knownClusterId,
         @Nullable Double timeoutSeconds,
         @Nullable List<String> attributes) {
     public static final int MAX_QUERY_COUNT = 256;
@@ -33,7 +37,7 @@ public record QueryBatchRequest(
             @Nullable Long version,
             @Nullable Long minVersion,
             @Nullable Double timeoutSeconds) {
-        this(queries, version, minVersion, null, timeoutSeconds, null);
+        this(queries, version, minVersion, null, null, null, timeoutSeconds, null);
     }
 
     /** Returns a batch for the latest version. */
@@ -42,10 +46,42 @@ public record QueryBatchRequest(
     }
 
     public QueryBatchRequest withKnownGeneration(@Nullable Long newKnownGeneration) {
-        return new QueryBatchRequest(queries, version, minVersion, newKnownGeneration, timeoutSeconds, attributes);
+        return new QueryBatchRequest(
+                queries,
+                version,
+                minVersion,
+                newKnownGeneration,
+                minRevision,
+                knownClusterId,
+                timeoutSeconds,
+                attributes);
+    }
+
+    public QueryBatchRequest withMinRevision(@Nullable Long newMinRevision) {
+        return withMinRevision(newMinRevision, null);
+    }
+
+    public QueryBatchRequest withMinRevision(@Nullable Long newMinRevision, @Nullable String newKnownClusterId) {
+        return new QueryBatchRequest(
+                queries,
+                version,
+                minVersion,
+                knownGeneration,
+                newMinRevision,
+                newKnownClusterId,
+                timeoutSeconds,
+                attributes);
     }
 
     public QueryBatchRequest withAttributes(@Nullable List<String> newAttributes) {
-        return new QueryBatchRequest(queries, version, minVersion, knownGeneration, timeoutSeconds, newAttributes);
+        return new QueryBatchRequest(
+                queries,
+                version,
+                minVersion,
+                knownGeneration,
+                minRevision,
+                knownClusterId,
+                timeoutSeconds,
+                newAttributes);
     }
 }

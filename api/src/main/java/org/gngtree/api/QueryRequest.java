@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the exact version to search; by default the latest one
  * @param minVersion the oldest version that may answer
  * @param knownGeneration see {@link DatasetStatus#generation}; the Java client sets it
+ * @param minRevision the oldest {@link Answer#revision} that may answer; the Java client raises it to the highest that it has seen
+ * @param knownClusterId if given, a cluster with another id ignores {@code minRevision}; the Java client sets it
  * @param afterId radius and box only: return just the hits with a greater id
  * @param limit radius and box only: return just this many hits, those with the smallest ids
  * @param timeoutSeconds the time after which the query fails and its work is cancelled; at most and by default 30
@@ -32,6 +34,8 @@ public record QueryRequest(
         @Nullable Long version,
         @Nullable Long minVersion,
         @Nullable Long knownGeneration,
+        @Nullable Long minRevision,
+        @Nullable String knownClusterId,
         @Nullable Long afterId,
         @Nullable Integer limit,
         @Nullable Double timeoutSeconds,
@@ -57,15 +61,23 @@ public record QueryRequest(
     }
 
     public QueryRequest withVersion(@Nullable Long newVersion) {
-        return withVersionFields(newVersion, minVersion, knownGeneration);
+        return withVersionFields(newVersion, minVersion, knownGeneration, minRevision, knownClusterId);
     }
 
     public QueryRequest withMinVersion(@Nullable Long newMinVersion) {
-        return withVersionFields(version, newMinVersion, knownGeneration);
+        return withVersionFields(version, newMinVersion, knownGeneration, minRevision, knownClusterId);
     }
 
     public QueryRequest withKnownGeneration(@Nullable Long newKnownGeneration) {
-        return withVersionFields(version, minVersion, newKnownGeneration);
+        return withVersionFields(version, minVersion, newKnownGeneration, minRevision, knownClusterId);
+    }
+
+    public QueryRequest withMinRevision(@Nullable Long newMinRevision) {
+        return withMinRevision(newMinRevision, null);
+    }
+
+    public QueryRequest withMinRevision(@Nullable Long newMinRevision, @Nullable String newKnownClusterId) {
+        return withVersionFields(version, minVersion, knownGeneration, newMinRevision, newKnownClusterId);
     }
 
     public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
@@ -112,11 +124,17 @@ public record QueryRequest(
                 null,
                 null,
                 null,
+                null,
+                null,
                 null);
     }
 
     private QueryRequest withVersionFields(
-            @Nullable Long newVersion, @Nullable Long newMinVersion, @Nullable Long newKnownGeneration) {
+            @Nullable Long newVersion,
+            @Nullable Long newMinVersion,
+            @Nullable Long newKnownGeneration,
+            @Nullable Long newMinRevision,
+            @Nullable String newKnownClusterId) {
         return new QueryRequest(
                 type,
                 vector,
@@ -128,6 +146,8 @@ public record QueryRequest(
                 newVersion,
                 newMinVersion,
                 newKnownGeneration,
+                newMinRevision,
+                newKnownClusterId,
                 afterId,
                 limit,
                 timeoutSeconds,
@@ -154,6 +174,8 @@ public record QueryRequest(
                 version,
                 minVersion,
                 knownGeneration,
+                minRevision,
+                knownClusterId,
                 newAfterId,
                 newLimit,
                 newTimeoutSeconds,

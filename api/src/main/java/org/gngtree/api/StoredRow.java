@@ -6,7 +6,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.util.StdConverter;
 
 /**
- * One row of a dataset, exactly as it was stored, with the dataset's {@link DatasetStatus#generation}.
+ * One row of a dataset, exactly as it was stored, with the dataset's {@link DatasetStatus#generation} and revision.
  *
  * @param attributes the value of every attribute column, as in {@link Answer#attributes}; absent if the dataset has none
  */
@@ -14,14 +14,15 @@ public record StoredRow(
         long id,
         @JsonSerialize(converter = Float64Converter.class) float[] vector,
         long generation,
+        long revision,
         @Nullable Map<String, @Nullable Object> attributes) {
     /** Creates a row without attributes. */
-    public StoredRow(long id, float[] vector, long generation) {
-        this(id, vector, generation, null);
+    public StoredRow(long id, float[] vector, long generation, long revision) {
+        this(id, vector, generation, revision, null);
     }
 
     public StoredRow withAttributes(Map<String, @Nullable Object> newAttributes) {
-        return new StoredRow(id, vector, generation, newAttributes);
+        return new StoredRow(id, vector, generation, revision, newAttributes);
     }
 
     /**

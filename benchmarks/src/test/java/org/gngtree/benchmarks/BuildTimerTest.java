@@ -81,6 +81,7 @@ class BuildTimerTest {
                 1,
                 1024,
                 10,
+                1L,
                 Instant.EPOCH,
                 state,
                 0,

@@ -45,6 +45,13 @@ abstract sealed class QueryCommand implements Callable<Integer> {
     Long minVersion;
 
     @Option(
+            names = "--min-revision",
+            paramLabel = "R",
+            description = "The oldest revision of the dataset that may answer.")
+    @Nullable
+    Long minRevision;
+
+    @Option(
             names = "--concurrency",
             paramLabel = "N",
             description = "The number of queries in flight. Default: ${DEFAULT-VALUE}.")
@@ -75,8 +82,8 @@ abstract sealed class QueryCommand implements Callable<Integer> {
             queryFile.readQueries(() -> fetchAxisNames(client)).stream()
                     .gather(Gatherers.mapConcurrent(
                             concurrency,
-                            line -> line.applyAction(
-                                    request -> sendQuery(client, applyVersionOptions(applyAttributes(request))))))
+                            line -> line.applyAction(request -> sendQuery(
+                                    client, applyVersionOptions(applyAttributes(applyMinRevision(request)))))))
                     .forEachOrdered(console::printJsonLine);
         }
         return CommandLine.ExitCode.OK;
@@ -89,6 +96,13 @@ abstract sealed class QueryCommand implements Callable<Integer> {
 
     private QueryRequest applyAttributes(QueryRequest request) {
         return request.attributes() == null ? request.withAttributes(attributes) : request;
+    }
+
+    private QueryRequest applyMinRevision(QueryRequest request) {
+        return minRevision == null
+                ? request
+                : request.withMinRevision(
+                        Math.max(minRevision, Objects.requireNonNullElse(request.minRevision(), minRevision)));
     }
 
     private QueryRequest applyVersionOptions(QueryRequest request) {

@@ -264,6 +264,24 @@ class ClusterCommandsIT {
                 .isEqualTo(2);
         runApiCommand("query", "prints", "--file", query, "--version", 1)
                 .assertFailure("min_version 2 exceeds --version 1");
+        long revision = runApiCommand("dataset", "status", "prints")
+                .parseJson()
+                .get("revision")
+                .asLong();
+        for (String command : List.of("query", "scan")) {
+            assertThat(runApiCommand(command, "prints", "--file", query, "--min-revision", revision)
+                            .parseJson()
+                            .get("revision")
+                            .asLong())
+                    .isEqualTo(revision);
+            runApiCommand(command, "prints", "--file", query, "--min-revision", revision + 1, "--retry-timeout", 0)
+                    .assertFailure("min_revision is " + (revision + 1));
+        }
+        assertThat(runApiCommand("cluster", "finalize-upgrade")
+                        .parseJson()
+                        .get("feature_level")
+                        .asInt())
+                .isEqualTo(1);
     }
 
     private void assertVersionsAreManaged(long buildId) throws IOException {

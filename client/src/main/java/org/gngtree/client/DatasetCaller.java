@@ -10,24 +10,26 @@ import org.gngtree.api.StoredRow;
 import org.gngtree.api.TreeNodeStatus;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the calls that send a dataset's known generation, or whose replies update it. Thread-safe. */
+/** Makes the calls that send a dataset's known generation and revision, or whose replies update them. Thread-safe. */
 final class DatasetCaller {
     private static final String GENERATION_PARAMETER = "known_generation";
 
     private final FailoverCaller caller;
     private final KnownGenerations generations;
+    private final KnownRevisions revisions;
 
     private record DatasetList(List<DatasetStatus> datasets) {}
 
     private record AnswerList(List<Answer> answers) {}
 
-    DatasetCaller(FailoverCaller caller, KnownGenerations generations) {
+    DatasetCaller(FailoverCaller caller, KnownGenerations generations, KnownRevisions revisions) {
         this.caller = caller;
         this.generations = generations;
+        this.revisions = revisions;
     }
 
     DatasetCaller withCaller(FailoverCaller newCaller) {
-        return new DatasetCaller(newCaller, generations);
+        return new DatasetCaller(newCaller, generations, revisions);
     }
 
     List<DatasetStatus> fetchStatuses(ApiCall call) {
@@ -51,22 +53,27 @@ final class DatasetCaller {
     }
 
     Answer fetchAnswer(String dataset, ApiCall call, QueryRequest request) {
-        return readDataset(
+        Function<KnownRevisions.Bound, List<Answer>> sender = bound -> List.of(readDataset(
                 dataset,
                 request.knownGeneration(),
-                known -> call.withJson(request.withKnownGeneration(known)),
+                known -> call.withJson(
+                        request.withKnownGeneration(known).withMinRevision(bound.revision(), bound.clusterId())),
                 Answer.class,
-                Answer::generation);
+                Answer::generation));
+        var requested = new KnownRevisions.Bound(request.minRevision(), request.knownClusterId());
+        return revisions.fetchAnswers(dataset, requested, sender).get(0);
     }
 
     List<Answer> fetchAnswers(String dataset, ApiCall call, QueryBatchRequest request) {
-        return readDataset(
-                        dataset,
-                        request.knownGeneration(),
-                        known -> call.withJson(request.withKnownGeneration(known)),
-                        AnswerList.class,
-                        reply -> reply.answers().get(0).generation())
-                .answers();
+        Function<KnownRevisions.Bound, AnswerList> sender = bound -> readDataset(
+                dataset,
+                request.knownGeneration(),
+                known -> call.withJson(
+                        request.withKnownGeneration(known).withMinRevision(bound.revision(), bound.clusterId())),
+                AnswerList.class,
+                reply -> reply.answers().get(0).generation());
+        var requested = new KnownRevisions.Bound(request.minRevision(), request.knownClusterId());
+        return revisions.fetchAnswers(dataset, requested, sender.andThen(AnswerList::answers));
     }
 
     StoredRow fetchRow(String dataset, ApiCall call, @Nullable Long knownGeneration) {

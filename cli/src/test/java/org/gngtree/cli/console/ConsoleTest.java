@@ -20,7 +20,7 @@ class ConsoleTest {
 
     @Test
     void printsLabelsAsOneLineOfJsonThatParsesToTheSameText() {
-        console.printJsonLine(new Answer(1, new long[] {4}, null, List.of(NAME), null, 0, null, null));
+        console.printJsonLine(new Answer(1, new long[] {4}, null, List.of(NAME), null, 0, null, null, null, null));
 
         assertThat(output.toString()).matches("[ -~é]+\\R");
         assertThat(ApiJson.MAPPER.readValue(output.toString(), Answer.class).labels())

@@ -141,6 +141,7 @@ public record Build(
                 specification.seed(),
                 specification.leafSize(),
                 specification.rowCount(),
+                specification.revision(),
                 Instant.ofEpochMilli(specification.submitEpochMillis()),
                 state,
                 progress.fraction(),
@@ -163,6 +164,7 @@ public record Build(
      *
      * @param partitionCount the scheduling hint, or 0 for none
      * @param labelled whether a file of the input has labels
+     * @param revision the dataset's revision at submission; null up to catalog format 5
      */
     public record Specification(
             String dataset,
@@ -172,7 +174,8 @@ public record Build(
             ExecutionPlan plan,
             boolean labelled,
             long rowCount,
-            long submitEpochMillis) {
+            long submitEpochMillis,
+            @Nullable Long revision) {
         public TreeParameters toTreeParameters() {
             return new TreeParameters(seed, leafSize);
         }

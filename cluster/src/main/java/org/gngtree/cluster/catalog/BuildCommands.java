@@ -100,7 +100,8 @@ public final class BuildCommands {
                     plan,
                     input.hasLabels(),
                     input.countRows(),
-                    submitEpochMillis);
+                    submitEpochMillis,
+                    editor.findDatasetRevision(dataset));
             Build.Progress progress = new Build.Progress(0, BuildPhase.QUEUED.getName(), null, Map.of());
             long id = editor.allocateId();
             editor.putBuild(

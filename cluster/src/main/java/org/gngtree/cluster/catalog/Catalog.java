@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.DatasetStatus;
@@ -28,6 +29,7 @@ import org.pcollections.TreePMap;
  * @param leaderStarts the first position of each of the last {@link #MAX_LEADER_COUNT} leaders
  * @param lastId the highest id given to an import or a build; ids are never reused
  * @param featureLevel the active level, which every member supports; null before the first registration, and up to format 5
+ * @param datasetRevisions by name, including deleted datasets; see {@link #getDatasetRevision}
  * @param blobs the files of open imports, datasets and retained versions, by name
  * @param idempotentResults the result of each request that had an idempotency key or was refused
  * @param tombstones the deleted datasets, by name
@@ -35,7 +37,7 @@ import org.pcollections.TreePMap;
  *     highest with which a file was added since. Null until {@link MemberCommands.InitializeReplicaCount}
  * @param requiredRecovery the record of a loss of committed commands, or null if none was ever detected
  * @param epochStart the record of the latest forced recovery, or null if there was none since format 5
- * @param unrecordedChange the revision of the last change of the versions, until a {@link RecordCommit} covers it
+ * @param unrecordedChange the revision of the last change of the versions or the dataset revisions, until a {@link RecordCommit} covers it
  * @param orphanReports the last report of each member that has sent one
  */
 public record Catalog(
@@ -47,6 +49,7 @@ public record Catalog(
         SortedMap<String, Member> members,
         MemberChanges memberChanges,
         SortedMap<String, Dataset> datasets,
+        SortedMap<String, Long> datasetRevisions,
         SortedMap<Long, Import> imports,
         SortedMap<Long, Build> builds,
         SortedMap<String, Blob> blobs,
@@ -76,6 +79,7 @@ public record Catalog(
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
+            TreePMap.empty(),
             null,
             null,
             null,
@@ -90,6 +94,8 @@ public record Catalog(
         // Absent up to format 5.
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.NONE);
         datasets = TreePMap.fromSortedMap(datasets);
+        // Absent before format 6.
+        datasetRevisions = TreePMap.fromSortedMap(Objects.requireNonNullElse(datasetRevisions, TreePMap.empty()));
         imports = TreePMap.fromSortedMap(imports);
         builds = TreePMap.fromSortedMap(builds);
         blobs = TreePMap.fromSortedMap(blobs);
@@ -202,10 +208,7 @@ public record Catalog(
 
     /** Returns the chunks that build {@code buildId} reads, in id order, or throws if some have been collected. */
     public List<Chunk> getInput(long buildId) {
-        Build.Specification specification = requireBuild(buildId).specification();
-        List<Chunk> chunks = requireDataset(specification.dataset()).input().listChunks(buildId);
-        boolean isComplete = chunks.stream().mapToLong(Chunk::rowCount).sum() == specification.rowCount();
-        return requireFound(isComplete ? chunks : null, "the input of build " + buildId);
+        return SnapshotChunks.selectForBuild(this, buildId).listChunks();
     }
 
     public BuildKey getBuildKey(long buildId) {
@@ -213,7 +216,7 @@ public record Catalog(
                 buildId, Objects.requireNonNullElse(requireBuild(buildId).contentHash(), 0L));
     }
 
-    /** Returns a nonzero hash of all that determines the task outputs of a build: its rows, their ids and its parameters. */
+    /** Returns a nonzero hash of all that determines the task outputs of a build: its revision, its rows, their ids and its parameters. */
     public long computeContentHash(long buildId, long subtreeRowLimit) {
         Build.Specification specification = requireBuild(buildId).specification();
         LongStream parameters = LongStream.of(
@@ -224,7 +227,10 @@ public record Catalog(
                 subtreeRowLimit);
         LongStream input = getInput(buildId).stream()
                 .flatMapToLong(chunk -> LongStream.of(chunk.firstId(), chunk.rowCount(), chunk.getContentHash()));
-        return LongStream.concat(parameters, input).reduce(0, Hashes::combine) | 1;
+        LongStream datasetRevision = Stream.ofNullable(specification.revision()).mapToLong(Long::longValue);
+        return LongStream.concat(LongStream.concat(parameters, datasetRevision), input)
+                        .reduce(0, Hashes::combine)
+                | 1;
     }
 
     /** Returns the oldest unfinished build of each dataset: the progressing one, other running ones, then queued ones. */
@@ -282,6 +288,7 @@ public record Catalog(
                 schema.normalized(),
                 versions,
                 getGeneration(name),
+                getDatasetRevision(name),
                 dataset.input().files().isEmpty()
                         ? lastId + 1
                         : dataset.input().files().getFirst().firstBuildId(),
@@ -291,6 +298,11 @@ public record Catalog(
     /** Returns the generation of dataset {@code name}: the id of its first file, which continues after a deletion. */
     public long getGeneration(String name) {
         return tombstones.getOrDefault(name, Dataset.Tombstone.NONE).lastFileId() + 1;
+    }
+
+    /** Returns a number that grows with each change of the rows of dataset {@code name}, and continues after its deletion. */
+    public long getDatasetRevision(String name) {
+        return DatasetRevisions.findRevision(this, name);
     }
 
     private static <T> T requireFound(@Nullable T value, String description) {

@@ -15,11 +15,13 @@ import org.pcollections.TreePMap;
 /** Accumulates the changes of one command. They take effect only if the command does not throw. */
 public final class CatalogEditor {
     private final Catalog base;
+    private final boolean countsRevisions;
     private long lastId;
     private @Nullable Integer featureLevel;
     private TreePMap<String, Member> members;
     private MemberChanges memberChanges;
     private TreePMap<String, Dataset> datasets;
+    private TreePMap<String, Long> datasetRevisions;
     private TreePMap<Long, Import> imports;
     private TreePMap<Long, Build> builds;
     private TreePMap<String, Blob> blobs;
@@ -32,14 +34,17 @@ public final class CatalogEditor {
     private @Nullable Long unrecordedChange;
     private RequestCommands.@Nullable ApplyRequest request;
 
-    CatalogEditor(Catalog base, long term) {
+    /** {@code countsRevisions} is false for a command of catalog format 5 or older. */
+    CatalogEditor(Catalog base, long term, boolean countsRevisions) {
         this.base = base;
+        this.countsRevisions = countsRevisions;
         // Commands that a forced recovery has lost may have used further ids, whose files still exist.
         lastId = Math.max(base.lastId(), term - term % ReplicatedLog.TERMS_PER_EPOCH);
         members = TreePMap.fromSortedMap(base.members());
         featureLevel = base.featureLevel();
         memberChanges = base.memberChanges();
         datasets = TreePMap.fromSortedMap(base.datasets());
+        datasetRevisions = TreePMap.fromSortedMap(base.datasetRevisions());
         imports = TreePMap.fromSortedMap(base.imports());
         builds = TreePMap.fromSortedMap(base.builds());
         blobs = TreePMap.fromSortedMap(base.blobs());
@@ -67,6 +72,7 @@ public final class CatalogEditor {
                 members,
                 memberChanges,
                 datasets,
+                datasetRevisions,
                 imports,
                 builds,
                 blobs,
@@ -79,9 +85,10 @@ public final class CatalogEditor {
                 orphanReports);
     }
 
-    /** Makes the command need a {@link RecordCommit} if it has added or retired a version, or deleted a dataset. */
+    /** Makes the command need a {@link RecordCommit} if it has added or retired a version, or changed or deleted a dataset. */
     void trackVersionChange() {
-        if (VersionChanges.differsFrom(base, datasets, tombstones)) {
+        if (VersionChanges.differsFrom(base, datasets, tombstones)
+                || !datasetRevisions.equals(base.datasetRevisions())) {
             unrecordedChange = base.revision() + 1;
         }
     }
@@ -213,8 +220,23 @@ public final class CatalogEditor {
         builds = builds.minus(id);
     }
 
+    /** Returns the revision that a build submitted by this command reads, or null in a format without revisions. */
+    @Nullable
+    Long findDatasetRevision(String name) {
+        return countsRevisions ? base.getDatasetRevision(name) : null;
+    }
+
+    /** Counts this command as one change of the rows of dataset {@code name}. {@link #putDataset} does so for its files. */
+    void advanceDatasetRevision(String name) {
+        long numberFloor = epochStart == null ? 0 : epochStart.computeNumberFloor();
+        datasetRevisions = datasetRevisions.plus(name, DatasetRevisions.computeNextRevision(base, name, numberFloor));
+    }
+
     /** Stores {@code dataset}, and removes the files that only its retired versions needed. */
     void putDataset(Dataset dataset) {
+        if (countsRevisions && DatasetRevisions.hasFileChange(base, dataset)) {
+            advanceDatasetRevision(dataset.name());
+        }
         datasets = datasets.plus(dataset.name(), dataset);
         Dataset previous = base.datasets().getOrDefault(dataset.name(), dataset);
         for (Version version : previous.versions()) {

@@ -72,6 +72,10 @@ final class CatalogFormat {
         return entry[0] >= VERSION_REFUSED_REQUESTS;
     }
 
+    static boolean hasDatasetRevisions(byte[] entry) {
+        return entry[0] > VERSION_REFUSED_REQUESTS;
+    }
+
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
         if (bytes[0] < VERSION_INPUT_FILES || bytes[0] > LATEST_VERSION) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -115,8 +116,18 @@ public record DatasetInput(
 
     /** Returns the chunk that holds the existing row {@code rowId}, in logarithmic time. */
     public Chunk findChunk(long rowId) {
-        InputFile file =
-                findFloor(files, candidate -> candidate.chunks().getFirst().firstId(), rowId);
+        return findChunk(findFile(rowId).orElseThrow(), rowId);
+    }
+
+    /** Returns the only file that can hold {@code rowId}, unless there are no files. */
+    Optional<InputFile> findFile(long rowId) {
+        return files.isEmpty()
+                ? Optional.empty()
+                : Optional.of(findFloor(files, file -> file.chunks().getFirst().firstId(), rowId));
+    }
+
+    /** Returns the only chunk of {@code file} that can hold {@code rowId}. */
+    static Chunk findChunk(InputFile file, long rowId) {
         return findFloor(file.chunks(), Chunk::firstId, rowId);
     }
 

@@ -41,7 +41,7 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
         HistoryPosition position = createPosition(catalog.revision() + 1);
         long appenderId = position.leaderId();
         try {
-            CatalogEditor editor = new CatalogEditor(catalog, fencingTerm);
+            CatalogEditor editor = new CatalogEditor(catalog, fencingTerm, CatalogFormat.hasDatasetRevisions(bytes));
             long value = command.applyTo(editor);
             if (CatalogFormat.hasCommitRecords(bytes)) {
                 editor.trackVersionChange();
@@ -49,7 +49,7 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
             return new Transition(
                     editor.toCatalog(historyHash, appenderId), new CommandResult(position, value, null, ""));
         } catch (ApiException error) {
-            CatalogEditor editor = new CatalogEditor(catalog, fencingTerm);
+            CatalogEditor editor = new CatalogEditor(catalog, fencingTerm, CatalogFormat.hasDatasetRevisions(bytes));
             command.recordRejection(editor, error);
             return new Transition(
                     editor.toCatalog(historyHash, appenderId),

@@ -96,6 +96,7 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 TreePMap.empty(),
                 TreePMap.empty(),
                 TreePMap.empty(),
+                TreePMap.empty(),
                 catalog.minReplicaCount(),
                 catalog.requiredRecovery(),
                 catalog.epochStart(),

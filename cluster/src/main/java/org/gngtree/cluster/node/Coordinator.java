@@ -26,6 +26,7 @@ import org.gngtree.cluster.membership.QuorumReadService;
 import org.gngtree.cluster.migration.ShardMigration;
 import org.gngtree.cluster.monitor.ClusterInspector;
 import org.gngtree.cluster.orphan.OrphanService;
+import org.gngtree.cluster.query.RevisionAnnouncer;
 import org.gngtree.cluster.repair.InputRepair;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -214,6 +215,7 @@ final class Coordinator {
                     AgeHistory.INTERVAL,
                     () -> leadership.commitCommand(new AgeHistory()));
         });
+        node.scheduler().startThread(() -> RevisionAnnouncer.announceRevisions(node, leadership));
         node.scheduler().startThread(new BuildQueue(buildServices, leadership, repair)::runBuilds);
     }
 }

@@ -22,6 +22,9 @@ public final class QueryParser {
         if (request.version() != null && request.minVersion() != null) {
             throw new ApiException(ErrorCode.INVALID_REQUEST, "give either 'version' or 'min_version', not both");
         }
+        if (request.minRevision() != null) {
+            Arguments.checkRange("min_revision", request.minRevision(), 0, Long.MAX_VALUE);
+        }
         long afterId = Objects.requireNonNullElse(request.afterId(), -1L);
         int limit = Objects.requireNonNullElse(request.limit(), Query.MAX_HIT_COUNT + 1);
         if (request.limit() != null) {
@@ -106,11 +109,13 @@ public final class QueryParser {
             if (query.version() != null
                     || query.minVersion() != null
                     || query.knownGeneration() != null
+                    || query.minRevision() != null
+                    || query.knownClusterId() != null
                     || query.timeoutSeconds() != null) {
                 throw new ApiException(
                         ErrorCode.INVALID_REQUEST,
-                        name
-                                + ": 'version', 'min_version', 'known_generation' and 'timeout_seconds' belong to the batch");
+                        name + ": 'version', 'min_version', 'min_revision', 'known_cluster_id', 'known_generation'"
+                                + " and 'timeout_seconds' belong to the batch");
             }
             if (query.attributes() != null) {
                 throw new ApiException(ErrorCode.INVALID_REQUEST, name + ": 'attributes' belongs to the batch");
@@ -119,6 +124,7 @@ public final class QueryParser {
                     .withVersion(batch.version())
                     .withMinVersion(batch.minVersion())
                     .withKnownGeneration(batch.knownGeneration())
+                    .withMinRevision(batch.minRevision(), batch.knownClusterId())
                     .withTimeout(batch.timeoutSeconds()));
         }
         return checked;

@@ -10,6 +10,7 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.rows.ChunkRowService;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.core.search.Hits;
@@ -51,7 +52,11 @@ public final class QueryWarmUp {
 
     private static Answer createAnswer(Query query, SplittableRandom random) {
         copyThroughCodec(
-                new SearchRequest(new BuildKey(1, 1), 1, 1, List.of(new ShardQuery(query, 1, new BitSet()))),
+                new SearchRequest(
+                        new SnapshotKey(new BuildKey(1, 1), 1, SnapshotKey.NO_EDIT),
+                        1,
+                        1,
+                        List.of(new ShardQuery(query, 1, new BitSet()))),
                 SearchCodecs.REQUEST);
         ChunkRowService.warmUpEncoding(query);
         Hits part = new Hits(

@@ -6,15 +6,19 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
 
-/** The binary form of search messages, which are the most frequent ones in a cluster. */
+/** The binary form of search messages, which are the most frequent ones in a cluster. Each begins with a version byte. */
 public final class SearchCodecs {
-    /** Layout: int64 build id, int64 content hash, int64 request id, int64 timeout, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
+    /** Another version may be sent only from a new feature level on. */
+    private static final byte FORMAT_VERSION = 1;
+
+    /** Layout: int64 build id, int64 content hash, int64 revision, int64 edit revision, int64 request id, int64 timeout, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
     /** Layout: int64 worker time, the int32 count of deferred parts, each with its int32 query index and its rows as hits, then per shard query: the counts, then the hits, which are empty if the shard query was cancelled. */
@@ -28,10 +32,12 @@ public final class SearchCodecs {
             fields.add(shardQuery.query().toBytes());
             fields.add(encodeShards(shardQuery.shards()));
         }
-        ByteBuffer buffer = Codec.allocateBulk(
-                4 * Long.BYTES + request.shardQueries().size() * (Double.BYTES + 1) + sumSizes(fields));
-        buffer.putLong(request.build().id())
-                .putLong(request.build().contentHash())
+        ByteBuffer buffer =
+                allocateMessage(6 * Long.BYTES + request.shardQueries().size() * (Double.BYTES + 1) + sumSizes(fields));
+        buffer.putLong(request.getBuild().id())
+                .putLong(request.getBuild().contentHash())
+                .putLong(request.snapshot().revision())
+                .putLong(request.snapshot().editRevision())
                 .putLong(request.requestId())
                 .putLong(request.timeoutNanos());
         for (int index = 0; index < request.shardQueries().size(); index++) {
@@ -44,8 +50,9 @@ public final class SearchCodecs {
     }
 
     private static SearchRequest decodeRequest(byte[] bytes) {
-        ByteBuffer buffer = Codec.BULK.decoder().apply(bytes);
+        ByteBuffer buffer = openMessage(bytes);
         BuildKey build = new BuildKey(buffer.getLong(), buffer.getLong());
+        SnapshotKey snapshot = new SnapshotKey(build, buffer.getLong(), buffer.getLong());
         long requestId = buffer.getLong();
         long timeoutNanos = buffer.getLong();
         List<ShardQuery> shardQueries = new ArrayList<>();
@@ -55,7 +62,7 @@ public final class SearchCodecs {
             shardQueries.add(new ShardQuery(
                     Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
         }
-        return new SearchRequest(build, requestId, timeoutNanos, shardQueries);
+        return new SearchRequest(snapshot, requestId, timeoutNanos, shardQueries);
     }
 
     /** A list of indexes is smaller than a bit set, because a worker holds few of a version's shards. */
@@ -85,7 +92,7 @@ public final class SearchCodecs {
         List<byte[]> deferredFields = new ArrayList<>();
         reply.deferredRows().forEach(rows -> deferredFields.add(new Hits(rows.ids(), rows.lowerBounds()).toBytes()));
         int deferredSize = (1 + deferredFields.size()) * Integer.BYTES + sumSizes(deferredFields);
-        ByteBuffer buffer = Codec.allocateBulk(
+        ByteBuffer buffer = allocateMessage(
                 Long.BYTES + deferredSize + results.size() * SearchCounts.SERIALIZED_SIZE + sumSizes(fields));
         buffer.putLong(reply.workerNanos()).putInt(deferredFields.size());
         for (int index = 0; index < deferredFields.size(); index++) {
@@ -99,7 +106,7 @@ public final class SearchCodecs {
     }
 
     private static SearchReply decodeReply(byte[] bytes) {
-        ByteBuffer buffer = Codec.BULK.decoder().apply(bytes);
+        ByteBuffer buffer = openMessage(bytes);
         long workerNanos = buffer.getLong();
         List<DeferredRows> deferredRows = new ArrayList<>();
         for (int remainingCount = buffer.getInt(); remainingCount > 0; remainingCount--) {
@@ -114,6 +121,20 @@ public final class SearchCodecs {
             results.add(new SearchResult(hits.length == 0 ? null : Hits.fromBytes(hits), counts));
         }
         return new SearchReply(results, deferredRows, workerNanos);
+    }
+
+    private static ByteBuffer allocateMessage(int size) {
+        return Codec.allocateBulk(1 + size).put(FORMAT_VERSION);
+    }
+
+    private static ByteBuffer openMessage(byte[] bytes) {
+        ByteBuffer buffer = Codec.BULK.decoder().apply(bytes);
+        byte version = buffer.get();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException("the search message has format version " + version
+                    + ", but this release reads version " + FORMAT_VERSION);
+        }
+        return buffer;
     }
 
     private static int sumSizes(List<byte[]> fields) {

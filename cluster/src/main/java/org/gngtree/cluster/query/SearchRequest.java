@@ -2,6 +2,7 @@ package org.gngtree.cluster.query;
 
 import java.util.List;
 import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.catalog.SnapshotKey;
 
 /**
  * All shard queries of one request for one worker or relay.
@@ -9,4 +10,8 @@ import org.gngtree.cluster.catalog.BuildKey;
  * @param requestId identifies the client's request in {@link SearchMethods#CHECK_PROGRESS}
  * @param timeoutNanos how long the sender still waits; the worker then cancels the shard queries
  */
-public record SearchRequest(BuildKey build, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {}
+public record SearchRequest(SnapshotKey snapshot, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {
+    public BuildKey getBuild() {
+        return snapshot.build();
+    }
+}

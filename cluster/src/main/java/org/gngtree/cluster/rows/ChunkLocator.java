@@ -2,22 +2,20 @@ package org.gngtree.cluster.rows;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
-import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.membership.NodeContext;
 
 /** Finds the chunks that hold the rows of one build's input, and the workers that store them. Thread-safe. */
 public final class ChunkLocator {
     private final NodeContext node;
     private final Catalog catalog;
-    private final Dataset dataset;
+    private final SnapshotChunks chunks;
     private final Build.Specification specification;
 
     /** Creates a locator from a {@code catalog} that lists the whole input of build {@code buildId}. */
@@ -25,7 +23,7 @@ public final class ChunkLocator {
         this.node = node;
         this.catalog = catalog;
         specification = catalog.requireBuild(buildId).specification();
-        dataset = catalog.requireDataset(specification.dataset());
+        chunks = SnapshotChunks.selectForBuild(catalog, buildId);
     }
 
     boolean usesRowFiles() {
@@ -33,7 +31,7 @@ public final class ChunkLocator {
     }
 
     int getDimension() {
-        return dataset.dimension();
+        return chunks.getDimension();
     }
 
     /** Splits ascending ids, which may repeat, at the boundaries of chunks. */
@@ -41,13 +39,9 @@ public final class ChunkLocator {
         List<IdRange> ranges = new ArrayList<>();
         for (int index = 0; index < sortedIds.length; ) {
             int start = index;
-            Chunk chunk = dataset.input().findChunk(sortedIds[start]);
+            Chunk chunk = chunks.requireChunk(sortedIds[start]);
             while (index < sortedIds.length && chunk.spansId(sortedIds[index])) {
                 index++;
-            }
-            if (index == start) {
-                throw new ApiException(
-                        ErrorCode.NOT_FOUND, "dataset '" + dataset.name() + "' has no row " + sortedIds[start]);
             }
             ranges.add(new IdRange(chunk, start, index));
         }

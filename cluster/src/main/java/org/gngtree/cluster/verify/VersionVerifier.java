@@ -20,6 +20,8 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.IndexBlobs;
+import org.gngtree.cluster.catalog.Snapshot;
+import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.CancellableOperations;
 import org.gngtree.cluster.membership.CancellableOperations.Operation;
@@ -77,11 +79,12 @@ public final class VersionVerifier {
     private VerifyReport runChecks(Operation operation, String datasetName, @Nullable Long number) {
         Catalog catalog = node.catalogClient().readLatest();
         Dataset dataset = catalog.requireDataset(datasetName);
-        Version version = dataset.requireVersion(number);
+        Snapshot snapshot = Snapshot.fromCatalog(catalog, datasetName, number);
+        Version version = snapshot.version();
         BuildKey key = catalog.getBuildKey(version.buildId());
         Blob manifestBlob = catalog.requireBlob(key.getManifestName());
         Manifest manifest = manifests.loadManifest(manifestBlob).manifest();
-        List<Chunk> input = catalog.getInput(version.buildId());
+        List<Chunk> input = snapshot.selectChunks().listChunks();
         List<String> indexNames = IntStream.range(0, version.shardCount())
                 .mapToObj(index ->
                         IndexBlobs.requireIndexBlob(catalog, key, index).name())
@@ -162,7 +165,7 @@ public final class VersionVerifier {
     /** Extends {@code survey} to the input of a future build, and returns the problems of the added files. */
     private List<String> checkUnindexedInput(Catalog catalog, Dataset dataset, ReplicaSurvey survey) {
         Set<String> versionNames = Set.copyOf(survey.usableReplicas.keySet());
-        List<String> names = dataset.input().listChunks(catalog.lastId() + 1).stream()
+        List<String> names = SnapshotChunks.selectCurrent(dataset).listChunks().stream()
                 .flatMap(chunk -> chunk.listBlobNames().stream())
                 .filter(name -> !versionNames.contains(name))
                 .toList();

@@ -179,7 +179,7 @@ class SlowClientTest {
                 return Integer.MAX_VALUE;
             }
         };
-        return new Answer(1, new long[0], null, labels, null, 0, null, null);
+        return new Answer(1, new long[0], null, labels, null, 0, null, null, null, null);
     }
 
     private static Socket sendHeaders(ApiFixture fixture, String requestLine, int contentLength) throws IOException {

@@ -48,6 +48,7 @@ class AuditEntryTest {
                 1,
                 64,
                 100,
+                1L,
                 Instant.EPOCH,
                 BuildState.COMMITTED,
                 1,

@@ -15,6 +15,7 @@ import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.TreeParameters;
@@ -38,6 +39,7 @@ public final class DatasetHistory {
 
     private long acknowledgedRowCount;
     private long acknowledgedVersion;
+    private long answeredRevision;
 
     public DatasetHistory(Trace trace, String name, int dimension) {
         this.trace = trace;
@@ -67,6 +69,11 @@ public final class DatasetHistory {
         return acknowledgedVersion;
     }
 
+    /** Returns the highest revision that an answer has named, or 0. */
+    public long getAnsweredRevision() {
+        return answeredRevision;
+    }
+
     public float[] getRow(long id) {
         return Arrays.copyOfRange(input.getValues(), (int) id * dimension, ((int) id + 1) * dimension);
     }
@@ -88,6 +95,7 @@ public final class DatasetHistory {
     /** Checks a status against the row count and the version that were acknowledged before it was requested. */
     public void checkStatus(DatasetStatus status, long minRowCount, long minVersion) {
         input.checkRowCount(status.rowCount(), minRowCount);
+        input.checkRevision(status.rowCount(), status.revision());
         long latestVersion =
                 status.versions().isEmpty() ? 0 : status.versions().getLast().version();
         trace.require(
@@ -119,6 +127,19 @@ public final class DatasetHistory {
         answers.add(new RecordedAnswer(source, request, answer));
     }
 
+    /** Checks that the revision of {@code answer} is at least {@code minRevision}, and that a client has begun its change. */
+    public void checkAnswerRevision(String source, Answer answer, long minRevision) {
+        long revision = Objects.requireNonNullElse(answer.revision(), -1L);
+        long maxRevision =
+                revision - revision % ReplicatedLog.TERMS_PER_EPOCH + input.findRevision(input.getRowCount());
+        trace.require(
+                minRevision <= revision && revision <= maxRevision,
+                "revision",
+                () -> source + " answered with revision " + revision + ", expected " + minRevision + " to "
+                        + maxRevision);
+        answeredRevision = Math.max(answeredRevision, revision);
+    }
+
     /** Checks the whole record against the final status of the dataset and of its builds, once no call is pending. */
     public void checkOutcome(DatasetStatus status, List<BuildStatus> builds) {
         checkStatus(status, acknowledgedRowCount, acknowledgedVersion);
@@ -146,6 +167,7 @@ public final class DatasetHistory {
         for (BuildStatus build : builds) {
             if (build.dataset().equals(name) && build.state() == BuildState.COMMITTED) {
                 checkDigest(build);
+                input.checkRevision(build.rowCount(), build.revision());
                 buildsByVersion.put(Objects.requireNonNull(build.version()), build);
                 committedCount++;
             }
@@ -191,6 +213,7 @@ public final class DatasetHistory {
                     "answer-version", recorded.source + " named the unknown version " + recorded.answer.version());
             return;
         }
+        checkAnswerRevision(recorded.source, recorded.answer, input.findRevision(build.rowCount()));
         List<ReferenceScan.Hit> expected =
                 ReferenceScan.scanRows(input.getValues(), dimension, input.listIds(build.rowCount()), recorded.request);
         List<ReferenceScan.Hit> actual = ReferenceScan.toHits(recorded.answer);

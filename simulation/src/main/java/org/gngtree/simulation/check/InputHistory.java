@@ -3,10 +3,12 @@ package org.gngtree.simulation.check;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.gngtree.api.ImportedFile;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.simulation.runtime.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ public final class InputHistory {
     private final List<String> labels = new ArrayList<>();
     private final List<Long> rowCounts = new ArrayList<>(List.of(0L));
     private final List<List<ImportedFile>> snapshots = new ArrayList<>(List.of(List.of()));
+    private final Map<Long, Long> revisionOffsetsByRange = new HashMap<>(Map.of(0L, 0L));
     private float[] values = new float[0];
     private long lastFileId;
 
@@ -86,6 +89,24 @@ public final class InputHistory {
 
     long getRowCount() {
         return rowCounts.getLast();
+    }
+
+    /** Returns the revision at which the dataset had {@code rowCount} rows, unless a recovery preceded that. */
+    long findRevision(long rowCount) {
+        return rowCounts.indexOf(rowCount);
+    }
+
+    /** A recovery continues the revisions in a range of its own, at an offset that the first report in that range shows. */
+    void checkRevision(long rowCount, @Nullable Long revision) {
+        long offset = revision == null
+                ? 0
+                : revisionOffsetsByRange.computeIfAbsent(
+                        revision / ReplicatedLog.TERMS_PER_EPOCH, _ -> revision - findRevision(rowCount));
+        long expected = offset + findRevision(rowCount);
+        trace.require(
+                revision != null && revision == expected,
+                "revision",
+                () -> datasetName + " has " + rowCount + " rows at revision " + revision + ", expected " + expected);
     }
 
     /** Returns the rows by id, the removed ones included. */

@@ -75,7 +75,7 @@ public final class QueryClient {
         if (version > 0 && random.drawChance(0.2)) {
             request = request.withVersion(Math.max(1, version - random.nextInt(3)));
         } else if (version > 0 && random.drawChance(0.2)) {
-            request = request.withMinVersion(version);
+            request = request.withMinVersion(version).withMinRevision(dataset.getAnsweredRevision());
         }
         sendQuery(client.drawNode(), request, random.drawChance(0.03), 0);
     }
@@ -96,12 +96,16 @@ public final class QueryClient {
                         Math.min(acknowledgedVersion, getLastVersionNumber(node.getCatalogAtStart())))
                 .max()
                 .orElseThrow();
+        long minRevision = Math.max(
+                Objects.requireNonNullElse(request.minRevision(), 0L),
+                Math.min(dataset.getAnsweredRevision(), node.getCatalogAtStart().getDatasetRevision(name)));
         String source = request.type() + (scan ? " scan on " : " query on ") + node.getName() + " at "
                 + cluster.getLoop().getNowNanos() / 1e9 + " s";
         try {
             Answer answer =
                     client.callNode(node, api -> scan ? api.runScan(name, request) : api.runQuery(name, request));
             dataset.recordAnswer(source, request, answer, minVersion);
+            dataset.checkAnswerRevision(source, answer, minRevision);
             return Optional.empty();
         } catch (ApiException error) {
             cluster.getTrace().writeLog("client", source + ": " + error.getMessage());

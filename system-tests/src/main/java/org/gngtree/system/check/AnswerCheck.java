@@ -115,8 +115,8 @@ final class AnswerCheck {
                     "uncommitted version %d answered %s".formatted(answer.version(), operation.describeExchange()));
             return;
         }
-        String queryKey =
-                Operation.MAPPER.writeValueAsString(query.withVersion(null).withMinVersion(null));
+        String queryKey = Operation.MAPPER.writeValueAsString(
+                query.withVersion(null).withMinVersion(null).withMinRevision(null));
         comparisonsByRowCount
                 .computeIfAbsent(build.rowCount(), _ -> new HashMap<>())
                 .computeIfAbsent(queryKey, _ -> new ArrayList<>())

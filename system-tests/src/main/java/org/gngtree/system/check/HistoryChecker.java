@@ -71,6 +71,7 @@ public final class HistoryChecker {
         new ScheduleCheck(history, report).checkSchedule(oracle);
 
         checkFiles(options.listings(), committedBuilds.keySet(), report);
+        new RevisionCheck(history, report).checkRevisions(versions.getVersions());
         new AnswerCheck(versions.getVersions(), timeline, report).checkAnswers(history);
         for (BuildStatus build : committedBuilds.values()) {
             if (!earlierBuilds.containsBuild(build.id())) {

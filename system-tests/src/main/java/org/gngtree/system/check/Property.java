@@ -6,6 +6,8 @@ import java.util.List;
 public enum Property {
     ATOMIC_VERSIONS("P1", "every version is one committed build, and never changes", 50),
     VERSION_ORDER("P1", "an answer has the requested version, and no node returns to an older one", 100),
+    REVISION_ORDER(
+            "P1", "a revision stands for one state, and an answer has a committed one of at least min_revision", 100),
     IMMUTABLE_FILES("P1", "a version's files are byte-identical on every node and at every time", 1),
     VALID_TREE("P2", "verify finds every input row in one leaf and inside all its boxes", 1),
     EXACT_KNN("P3", "a kNN answer equals the full scan of its version", 30),

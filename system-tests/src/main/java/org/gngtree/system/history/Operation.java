@@ -112,14 +112,16 @@ public record Operation(
                 : parseReply(AnswerList.class).answers();
     }
 
-    /** Returns the query, or the queries of a batch with the batch's version and min_version. */
+    /** Returns the query, or the queries of a batch with the batch's version, min_version and min_revision. */
     public List<QueryRequest> parseQueries() {
         if (hasType(OperationType.QUERY)) {
             return List.of(parseBody(QueryRequest.class));
         }
         QueryBatchRequest batch = parseBody(QueryBatchRequest.class);
         return Objects.requireNonNull(batch.queries()).stream()
-                .map(query -> query.withVersion(batch.version()).withMinVersion(batch.minVersion()))
+                .map(query -> query.withVersion(batch.version())
+                        .withMinVersion(batch.minVersion())
+                        .withMinRevision(batch.minRevision()))
                 .toList();
     }
 

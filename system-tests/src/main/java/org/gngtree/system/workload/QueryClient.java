@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.gngtree.api.Answer;
@@ -30,6 +31,7 @@ final class QueryClient {
     private final List<String> ownEndpoints;
     private final long firstVersion;
     private final Random random;
+    private long answeredRevision;
 
     /** The client asks for no version below {@code firstVersion}. */
     QueryClient(String name, Session session, QueryPool pool, List<String> ownEndpoints, long firstVersion) {
@@ -58,8 +60,9 @@ final class QueryClient {
                 .limit(1 + random.nextInt(MAX_BATCH_SIZE))
                 .toList();
         QueryRequest first = chooseVersion(queries.getFirst());
-        sendWithFailover(
-                session.requests().runBatch(new QueryBatchRequest(queries, first.version(), first.minVersion(), null)));
+        sendWithFailover(session.requests()
+                .runBatch(new QueryBatchRequest(queries, first.version(), first.minVersion(), null)
+                        .withMinRevision(first.minRevision())));
     }
 
     /** Reads all hits of a range query page by page, as the API's documentation describes. */
@@ -91,7 +94,7 @@ final class QueryClient {
         return switch (random.nextInt(8)) {
             case 0 -> query.withVersion(latestVersion);
             case 1 -> query.withVersion(Math.max(firstVersion, latestVersion - 1));
-            case 2, 3 -> query.withMinVersion(latestVersion);
+            case 2, 3 -> query.withMinVersion(latestVersion).withMinRevision(answeredRevision);
             default -> query;
         };
     }
@@ -108,6 +111,12 @@ final class QueryClient {
         do {
             operation = recorder.sendRequest(name, callId, endpoints.removeFirst(), request, QUERY_TIMEOUT);
         } while (!operation.hasSucceeded() && !operation.wasRefused() && !endpoints.isEmpty());
+        if (operation.hasSucceeded()) {
+            operation
+                    .parseAnswers()
+                    .forEach(answer -> answeredRevision =
+                            Math.max(answeredRevision, Objects.requireNonNullElse(answer.revision(), 0L)));
+        }
         return operation;
     }
 }

@@ -48,7 +48,7 @@ class ExtendedCheckTest extends FalsificationTest {
     void findsRemovedRowsInLaterVersion() throws IOException {
         getReply(OperationType.QUERY, 46)
                 .setAll(getReply(OperationType.QUERY, 1).deepCopy().put("version", 2));
-        assertViolated(Property.EXACT_RADIUS);
+        assertViolated(Property.REVISION_ORDER, Property.EXACT_RADIUS);
     }
 
     @Test

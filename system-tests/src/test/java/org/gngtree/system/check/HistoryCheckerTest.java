@@ -94,6 +94,19 @@ class HistoryCheckerTest extends FalsificationTest {
         assertViolated(Property.VERSION_ORDER);
     }
 
+    @ParameterizedTest(name = "{2}")
+    @CsvSource({"0, 0, below the build's", "44, 3, not yet committed", "93, 2, below an earlier answer of the node"})
+    void findsAnswerWithWrongRevision(int queryIndex, long revision, String description) throws IOException {
+        getReply(OperationType.QUERY, queryIndex).put("revision", revision);
+        assertViolated(Property.REVISION_ORDER);
+    }
+
+    @Test
+    void findsRevisionWithTwoRowCounts() throws IOException {
+        getReply(OperationType.COMMIT_IMPORT, 0).put("revision", 1);
+        assertViolated(Property.REVISION_ORDER);
+    }
+
     @Test
     void findsProgressResetAcrossClients() throws IOException {
         getReply(OperationType.GET_BUILD, 10).put("progress", 0.49);
@@ -151,7 +164,7 @@ class HistoryCheckerTest extends FalsificationTest {
     @ValueSource(ints = {550, 575, 650})
     void findsLostPartialOrDuplicatedAppend(int rowCount) throws IOException {
         getReply(OperationType.GET_DATASET, 40).put("row_count", rowCount);
-        assertViolated(Property.DURABLE_APPENDS);
+        assertViolated(Property.REVISION_ORDER, Property.DURABLE_APPENDS);
     }
 
     @Test

@@ -49,7 +49,7 @@ class RebuildCheckTest extends FalsificationTest {
     @Test
     void findsChangedRowCount() throws IOException {
         getReply(OperationType.GET_DATASET, 3).put("row_count", 0);
-        assertViolated(Property.DURABLE_APPENDS);
+        assertViolated(Property.REVISION_ORDER, Property.DURABLE_APPENDS);
     }
 
     @Test

@@ -50,6 +50,7 @@ final class SampleHistory {
     private final List<BuildStatus> builds = new ArrayList<>();
     private final List<DatasetStatus.Version> versions = new ArrayList<>();
     private long callCount;
+    private long revision;
 
     private SampleHistory(HistoryHeader header) {
         this.header = header;
@@ -83,6 +84,7 @@ final class SampleHistory {
         addBuild();
         addQueries();
         RowSegment removed = segments.remove(1);
+        revision++;
         addCall("appender", requests.removeFile(removed.fileId()), 2, getDataset());
         List<ImportedFile> files = segments.stream()
                 .map(segment -> new ImportedFile(
@@ -100,7 +102,7 @@ final class SampleHistory {
         addQueries();
         for (int id = 0; id < 750; id += 25) {
             float[] row = INITIAL_ROWS.getSlice(id, 1).generateValues(DIMENSION);
-            addCall("row-reader", requests.getRow(id), 1, new StoredRow(id, row, 1));
+            addCall("row-reader", requests.getRow(id), 1, new StoredRow(id, row, 1, revision));
             QueryRequest page = QueryRequest.createRadius(row, 3).withPage((long) id, 5);
             List<Answer> answers = List.of(
                     createAnswer(Query.Radius.fromRadius(row, 3, id, 5), versions.getLast()),
@@ -217,6 +219,7 @@ final class SampleHistory {
     }
 
     private void addAppend(Request request) {
+        revision++;
         RowSegment last = segments.isEmpty() ? null : segments.getLast();
         segments.add(new RowSegment(
                 last == null ? 1 : last.fileId() + 1, last == null ? 0 : last.getEndId(), request.rows()));
@@ -253,7 +256,9 @@ final class SampleHistory {
             Arrays.fill(upper, 2);
             addQuery(QueryRequest.createKnn(row, 10), new Query.Knn(row, 10), version);
             addQuery(
-                    QueryRequest.createRadius(row, 0.7).withMinVersion(version.version()),
+                    QueryRequest.createRadius(row, 0.7)
+                            .withMinVersion(version.version())
+                            .withMinRevision(revision),
                     Query.Radius.fromRadius(row, 0.7, -1, 1000),
                     version);
             addQuery(
@@ -283,7 +288,9 @@ final class SampleHistory {
                 null,
                 0,
                 null,
-                1L);
+                1L,
+                revision,
+                "cluster");
     }
 
     private BuildStatus createStatus(long id, double progress) {
@@ -294,6 +301,7 @@ final class SampleHistory {
                 getSeed(id),
                 LEAF_SIZE,
                 getRows().getRowCount(),
+                revision,
                 Instant.EPOCH,
                 isCommitted ? BuildState.COMMITTED : BuildState.RUNNING,
                 progress,
@@ -319,7 +327,8 @@ final class SampleHistory {
 
     private DatasetStatus getDataset() {
         List<DatasetStatus.Version> retained = versions.subList(Math.max(0, versions.size() - 2), versions.size());
-        return new DatasetStatus("sample", DIMENSION, getRows().getRowCount(), 2, List.of(), false, retained, 1, 1);
+        return new DatasetStatus(
+                "sample", DIMENSION, getRows().getRowCount(), 2, List.of(), false, retained, 1, revision, 1, null);
     }
 
     private void addCall(String client, Request request, int attemptCount, Object reply) {

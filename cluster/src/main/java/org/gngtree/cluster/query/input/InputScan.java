@@ -3,10 +3,10 @@ package org.gngtree.cluster.query.input;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.membership.CancellableOperations;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.HitAccumulator;
-import org.gngtree.cluster.query.PinnedVersion;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
@@ -40,9 +40,9 @@ public final class InputScan {
 
     /** Returns the hits of each query. Ends early if the client of the calling thread's request disconnects. */
     public static List<Hits> scanInput(
-            NodeContext node, PinnedVersion pinned, List<Query> requested, RequestMemory memory) {
+            NodeContext node, Snapshot snapshot, List<Query> requested, RequestMemory memory) {
         return CancellableOperations.runOperation(
-                node, CANCEL, operation -> new ScanPasses(node, pinned, requested, memory, operation).scanInput());
+                node, CANCEL, operation -> new ScanPasses(node, snapshot, requested, memory, operation).scanInput());
     }
 
     private static Reply scanChunks(

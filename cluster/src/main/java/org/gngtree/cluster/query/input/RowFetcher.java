@@ -9,6 +9,7 @@ import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.ColumnLookup;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
@@ -67,14 +68,11 @@ public final class RowFetcher {
     }
 
     private static RowLocation locateRow(Catalog catalog, String name, long id) {
-        Chunk chunk = catalog.requireDataset(name).input().files().stream()
-                .flatMap(file -> file.chunks().stream())
-                .filter(candidate -> candidate.spansId(id))
-                .findFirst()
-                .orElseThrow(() -> createNotFound(name, id));
+        Chunk chunk =
+                SnapshotChunks.selectRetained(catalog.requireDataset(name)).requireChunk(id);
         return new RowLocation(
                 catalog,
-                new RowRequest(chunk, id, catalog.getGeneration(name)),
+                new RowRequest(chunk, id, catalog.getGeneration(name), catalog.getDatasetRevision(name)),
                 PartialChunks.findBlob(catalog, chunk.blobName())
                         .orElse(catalog.requireBlob(chunk.blobName()))
                         .replicas());
@@ -95,10 +93,10 @@ public final class RowFetcher {
             ChunkCopies.checkRowPresent(row, chunk.blobName(), offset);
             return row;
         });
-        return new StoredRow(request.id(), values, request.generation());
+        return new StoredRow(request.id(), values, request.generation(), request.revision());
     }
 
-    private record RowRequest(Chunk chunk, long id, long generation) {}
+    private record RowRequest(Chunk chunk, long id, long generation, long revision) {}
 
     private record RowLocation(Catalog catalog, RowRequest request, List<String> replicas) {}
 }

@@ -9,10 +9,10 @@ import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.membership.CancellableOperations;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.HitAccumulator;
-import org.gngtree.cluster.query.PinnedVersion;
 import org.gngtree.cluster.query.QueryParser;
 import org.gngtree.cluster.query.input.InputScan.Reply;
 import org.gngtree.cluster.query.input.InputScan.Request;
@@ -38,7 +38,7 @@ final class ScanPasses {
     private static final long HIT_BUDGET = 2L * Query.MAX_HIT_COUNT;
 
     private final NodeContext node;
-    private final PinnedVersion pinned;
+    private final Snapshot snapshot;
     private final RequestMemory memory;
     private final CancellableOperations.Operation operation;
     private final int hitShare;
@@ -48,12 +48,12 @@ final class ScanPasses {
     /** Each query gets an equal share of the hit limit, which bounds the memory of the workers. */
     ScanPasses(
             NodeContext node,
-            PinnedVersion pinned,
+            Snapshot snapshot,
             List<Query> requested,
             RequestMemory memory,
             CancellableOperations.Operation operation) {
         this.node = node;
-        this.pinned = pinned;
+        this.snapshot = snapshot;
         this.memory = memory;
         this.operation = operation;
         hitShare = Query.MAX_HIT_COUNT / requested.size();
@@ -68,7 +68,7 @@ final class ScanPasses {
 
     List<Hits> scanInput() {
         try (Deadline deadline = new Deadline(node.scheduler(), MAX_DURATION, ErrorCode.UNAVAILABLE)) {
-            scanChunks(pinned.catalog().getInput(pinned.version().buildId()), deadline);
+            scanChunks(snapshot.selectChunks().listChunks(), deadline);
         }
         return IntStream.range(0, queries.size()).mapToObj(this::mergeHits).toList();
     }
@@ -130,7 +130,7 @@ final class ScanPasses {
                 HedgePolicy.BUILD,
                 chunk -> node.peers()
                         .orderByHealth(
-                                pinned.catalog().requireBlob(chunk.blobName()).replicas()));
+                                snapshot.catalog().requireBlob(chunk.blobName()).replicas()));
         List<Chunk> deferredChunks = new ArrayList<>();
         scatter.limitConcurrency((int) (HIT_BUDGET / Math.max(1, knnHitCount)))
                 .abortOn(CompletableFuture.anyOf(deadline.getExpiry(), operation.getCancellation()))
@@ -150,7 +150,7 @@ final class ScanPasses {
         accumulator.addHits(hits);
         if (!(queries.get(index) instanceof Query.Knn) && accumulator.getHitCount() > hitShare) {
             throw queries.size() == 1
-                    ? QueryParser.createHitCountError(1, pinned.version().number())
+                    ? QueryParser.createHitCountError(1, snapshot.version().number())
                     : new ApiException(
                             ErrorCode.TOO_MANY_HITS,
                             "queries[" + index + "] has more than its share of " + hitShare

@@ -23,12 +23,13 @@ import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Snapshot;
+import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.column.AnswerColumns;
 import org.gngtree.cluster.column.ColumnLookup;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.query.HitAccumulator;
-import org.gngtree.cluster.query.PinnedVersion;
 import org.gngtree.cluster.query.QueryParser;
 import org.gngtree.cluster.query.input.InputScan;
 import org.gngtree.cluster.query.input.RowFetcher;
@@ -140,18 +141,20 @@ public final class QueryService {
                 attributes,
                 answer.elapsedSeconds(),
                 answer.explain(),
-                answer.generation());
+                answer.generation(),
+                answer.revision(),
+                answer.clusterId());
     }
 
     private List<Answer> scanInput(String dataset, List<QueryRequest> requests, RequestMemory memory) {
         long startNanoTime = node.scheduler().getNanoTime();
         List<Query> queries = QueryParser.parseQueries(requests);
-        PinnedVersion pinned = pinVersion(dataset, requests.getFirst());
-        checkDimensions(pinned, dataset, queries);
-        List<AttributeDefinition> attributes = resolveAttributes(pinned.catalog(), dataset, requests.getFirst());
-        List<Hits> hits = InputScan.scanInput(node, pinned, queries, memory);
+        Snapshot snapshot = takeSnapshot(dataset, requests.getFirst());
+        checkDimensions(snapshot, dataset, queries);
+        List<AttributeDefinition> attributes = resolveAttributes(snapshot.catalog(), dataset, requests.getFirst());
+        List<Hits> hits = InputScan.scanInput(node, snapshot, queries, memory);
         try (Deadline deadline = Deadline.start(node.scheduler(), null)) {
-            return createAnswers(pinned, attributes, hits, _ -> null, deadline, memory, startNanoTime);
+            return createAnswers(snapshot, attributes, hits, _ -> null, deadline, memory, startNanoTime);
         }
     }
 
@@ -169,22 +172,23 @@ public final class QueryService {
         try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())
                 .cancelOnDisconnect(RequestContext.getCurrent())) {
             List<Query> queries = QueryParser.parseQueries(requests);
-            PinnedVersion pinned = findLocalVersion(dataset, first)
-                    .orElseGet(() -> deadline.runWithDeadline(() -> pinVersion(dataset, first)));
-            checkDimensions(pinned, dataset, queries);
-            List<AttributeDefinition> attributes = resolveAttributes(pinned.catalog(), dataset, first);
-            BuildKey build = pinned.catalog().getBuildKey(pinned.version().buildId());
+            Snapshot snapshot = findLocalSnapshot(dataset, first)
+                    .orElseGet(() -> deadline.runWithDeadline(() -> takeSnapshot(dataset, first)));
+            checkDimensions(snapshot, dataset, queries);
+            List<AttributeDefinition> attributes = resolveAttributes(snapshot.catalog(), dataset, first);
+            SnapshotKey snapshotKey = snapshot.createKey();
+            BuildKey build = snapshotKey.build();
             ManifestCache.LoadedManifest loaded = manifests
                     .findManifest(build)
-                    .orElseGet(() -> deadline.runWithDeadline(
-                            () -> manifests.getManifest(pinned.catalog(), build.id(), Deadline.MAX_TIMEOUT, queryEnd)));
+                    .orElseGet(() -> deadline.runWithDeadline(() ->
+                            manifests.getManifest(snapshot.catalog(), build.id(), Deadline.MAX_TIMEOUT, queryEnd)));
             ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
-                    node, routes, pinned.catalog(), build, nextRequestId.getAndIncrement(), deadline, memory);
+                    node, routes, snapshot.catalog(), snapshotKey, nextRequestId.getAndIncrement(), deadline, memory);
             List<QueryProgress> results = new DistributedSearch(
                             node.scheduler(),
                             deadline,
                             dispatcher,
-                            pinned.version().number(),
+                            snapshot.version().number(),
                             queries.size() > 1 ? batchAdmission : admission,
                             memory)
                     .searchQueries(
@@ -198,7 +202,7 @@ public final class QueryService {
                     : null;
             List<Hits> hits = new ArrayList<>();
             results.forEach(result -> hits.add(result.getHits()));
-            return createAnswers(pinned, attributes, hits, explainer, deadline, memory, startNanoTime);
+            return createAnswers(snapshot, attributes, hits, explainer, deadline, memory, startNanoTime);
         } finally {
             queryEnd.complete(true);
         }
@@ -214,7 +218,7 @@ public final class QueryService {
     }
 
     private List<Answer> createAnswers(
-            PinnedVersion pinned,
+            Snapshot snapshot,
             List<AttributeDefinition> attributes,
             List<Hits> hits,
             IntFunction<@Nullable Explanation> explainer,
@@ -222,42 +226,45 @@ public final class QueryService {
             RequestMemory memory,
             long startNanoTime) {
         AnswerColumns fetched =
-                columns.fetchColumns(pinned.catalog(), pinned.version(), attributes, hits, deadline, memory);
+                columns.fetchColumns(snapshot.catalog(), snapshot.version(), attributes, hits, deadline, memory);
         long answerBytes = fetched.heldBytes();
         for (Hits answerHits : hits) {
             answerBytes += answerHits.ids().length * HitAccumulator.BYTES_PER_HIT;
         }
         memory.retainBytes(answerBytes, fetched.fetchBytes());
         double elapsedSeconds = node.tasks().getElapsed(startNanoTime).toNanos() / 1e9;
+        String clusterId = node.getClusterId(snapshot.catalog()).toString();
         List<Answer> answers = new ArrayList<>();
         for (int index = 0; index < hits.size(); index++) {
             answers.add(new Answer(
-                    pinned.version().number(),
+                    snapshot.version().number(),
                     hits.get(index).ids(),
                     hits.get(index).squaredDistances(),
                     fetched.viewLabels(index, hits.get(index).ids()),
                     fetched.viewAttributes(index, hits.get(index).ids()),
                     elapsedSeconds,
                     explainer.apply(index),
-                    pinned.generation()));
+                    snapshot.generation(),
+                    snapshot.revision(),
+                    clusterId));
         }
         return answers;
     }
 
-    /** Returns what {@link #pinVersion} would return if that needs no call to a coordinator. */
-    private Optional<PinnedVersion> findLocalVersion(String dataset, QueryRequest request) {
+    /** Returns what {@link #takeSnapshot} would return if that needs no call to a coordinator. */
+    private Optional<Snapshot> findLocalSnapshot(String dataset, QueryRequest request) {
         return catalogReader.tryLookUp(
-                dataset, request.knownGeneration(), catalog -> findVersion(catalog, dataset, request));
+                dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request));
     }
 
-    /** Returns the version that {@code request} selects. */
-    private PinnedVersion pinVersion(String dataset, QueryRequest request) {
+    /** Returns the snapshot that {@code request} selects. */
+    private Snapshot takeSnapshot(String dataset, QueryRequest request) {
         return catalogReader.lookUp(
-                dataset, request.knownGeneration(), catalog -> findVersion(catalog, dataset, request));
+                dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request));
     }
 
-    private static void checkDimensions(PinnedVersion pinned, String dataset, List<Query> queries) {
-        int dimension = pinned.catalog().requireDataset(dataset).dimension();
+    private static void checkDimensions(Snapshot snapshot, String dataset, List<Query> queries) {
+        int dimension = snapshot.catalog().requireDataset(dataset).dimension();
         for (int index = 0; index < queries.size(); index++) {
             if (queries.get(index).getDimension() != dimension) {
                 throw new ApiException(
@@ -269,7 +276,7 @@ public final class QueryService {
         }
     }
 
-    private static PinnedVersion findVersion(Catalog catalog, String dataset, QueryRequest request) {
+    private Snapshot selectSnapshot(Catalog catalog, String dataset, QueryRequest request) {
         Long minVersion = request.minVersion();
         Dataset current = catalog.requireDataset(dataset);
         if (minVersion != null && current.lastVersionNumber() < minVersion) {
@@ -277,6 +284,18 @@ public final class QueryService {
                     ErrorCode.UNAVAILABLE,
                     "min_version is " + minVersion + ", but the latest version is " + current.lastVersionNumber());
         }
-        return new PinnedVersion(catalog, current.requireVersion(request.version()), catalog.getGeneration(dataset));
+        Long minRevision = request.minRevision();
+        String knownClusterId = request.knownClusterId();
+        if (minRevision != null
+                && catalog.getDatasetRevision(dataset) < minRevision
+                && (knownClusterId == null
+                        || knownClusterId.equalsIgnoreCase(
+                                node.getClusterId(catalog).toString()))) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "min_revision is " + minRevision + ", but the latest revision is "
+                            + catalog.getDatasetRevision(dataset));
+        }
+        return Snapshot.fromCatalog(catalog, dataset, request.version());
     }
 }

@@ -66,7 +66,13 @@ final class SearchRelay {
         try (Deadline deadline =
                 new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
             ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
-                    node, routes, findCatalog(request.build()), request.build(), request.requestId(), deadline, memory);
+                    node,
+                    routes,
+                    findCatalog(request.getBuild()),
+                    request.snapshot(),
+                    request.requestId(),
+                    deadline,
+                    memory);
             Runnable removeCall =
                     runningRequests.addCall(request.requestId(), dispatcher::isProgressing, deadline::cancelRequest);
             try {

@@ -19,6 +19,7 @@ import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.IndexBlobs;
+import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.DeferredRows;
 import org.gngtree.cluster.query.HitAccumulator;
@@ -51,6 +52,7 @@ final class ShardQueryDispatcher {
     private final NodeContext node;
     private final SearchRoutes routes;
     private final Catalog catalog;
+    private final SnapshotKey snapshot;
     private final BuildKey build;
     private final long requestId;
     private final Deadline deadline;
@@ -70,14 +72,15 @@ final class ShardQueryDispatcher {
             NodeContext node,
             SearchRoutes routes,
             Catalog catalog,
-            BuildKey build,
+            SnapshotKey snapshot,
             long requestId,
             Deadline deadline,
             RequestMemory memory) {
         this.node = node;
         this.routes = routes;
         this.catalog = catalog;
-        this.build = build;
+        this.snapshot = snapshot;
+        this.build = snapshot.build();
         this.requestId = requestId;
         progressNanoTime = node.scheduler().getNanoTime();
         this.deadline = deadline;
@@ -330,7 +333,7 @@ final class ShardQueryDispatcher {
         callCount++;
         long requestBytes = ShardQuery.estimateBytes(sentQueries);
         memory.addBytes(requestBytes);
-        return sender.apply(new SearchRequest(build, requestId, deadline.getRemainingNanos(), sentQueries))
+        return sender.apply(new SearchRequest(snapshot, requestId, deadline.getRemainingNanos(), sentQueries))
                 .whenComplete((_, _) -> memory.removeBytes(requestBytes))
                 .thenApply(reply -> {
                     deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.RevisionAnnouncer;
 import org.gngtree.cluster.query.RunningRequests;
 import org.gngtree.cluster.query.SearchMethods;
 import org.gngtree.cluster.query.SearchReply;
@@ -61,6 +62,7 @@ public final class SearchService {
         node.rpc().registerAsyncHandler(SearchMethods.CANCEL_SEARCH, runningRequests::cancelRequest);
         InputScan.registerHandler(node, store);
         RowFetcher.registerHandler(node, store);
+        RevisionAnnouncer.registerHandler(node);
     }
 
     private void registerSearch(
@@ -75,6 +77,7 @@ public final class SearchService {
 
     private CompletableFuture<SearchReply> startSearch(
             SearchRequest request, RpcMethod<SearchRequest, SearchReply> method, ToLongFunction<Query> hitLimit) {
+        request.snapshot().checkEditsKnown(node.getCatalog());
         RpcMethod.Purpose purpose = method.purpose();
         long startNanoTime = node.scheduler().getNanoTime();
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
@@ -82,7 +85,7 @@ public final class SearchService {
                 .admitJob(
                         ReplyAdmission.getMaxBacklog(purpose),
                         !isInteractive || request.shardQueries().size() > 1);
-        Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.build());
+        Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.getBuild());
         SearchWaves waves = SearchWaves.planWaves(
                 request.shardQueries(),
                 new SearchWaves.Limits(

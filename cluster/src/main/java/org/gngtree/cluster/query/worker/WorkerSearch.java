@@ -77,7 +77,7 @@ final class WorkerSearch {
         SortedMap<Integer, ShardCache.Lease> leases = new TreeMap<>();
         remainingShards.stream()
                 .forEach(shard -> services.shards
-                        .tryAcquireShard(request.build().getIndexName(shard))
+                        .tryAcquireShard(request.getBuild().getIndexName(shard))
                         .ifPresent(lease -> leases.put(shard, lease)));
         if (!leases.isEmpty()) {
             return CompletableFuture.completedFuture(leases);
@@ -85,7 +85,7 @@ final class WorkerSearch {
         int shard = remainingShards.nextSetBit(0);
         job.expectProgressWithin(LOAD_TIMEOUT);
         return services.shards
-                .acquireShard(request.build().getIndexName(shard))
+                .acquireShard(request.getBuild().getIndexName(shard))
                 .thenApply(lease -> new TreeMap<>(Map.of(shard, lease)));
     }
 
@@ -106,7 +106,7 @@ final class WorkerSearch {
             }
         }
         ShardRows rows = services.rows.createShardRows(
-                new ShardRows.Scope(request.build(), shards, options.purpose, options.endNanoTime));
+                new ShardRows.Scope(request.getBuild(), shards, options.purpose, options.endNanoTime));
         boolean needsMerging = Arrays.stream(results).anyMatch(Objects::nonNull);
         return options.waves
                 .startWaves(

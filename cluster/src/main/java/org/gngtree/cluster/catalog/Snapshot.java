@@ -1,0 +1,24 @@
+package org.gngtree.cluster.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/** The state of a dataset from which one request is answered, and the catalog in which it was found. */
+public record Snapshot(Catalog catalog, long generation, Version version, long revision) {
+    /** Returns the current revision of {@code dataset} with the retained version {@code number}, or the latest if that is null. */
+    public static Snapshot fromCatalog(Catalog catalog, String dataset, @Nullable Long number) {
+        return new Snapshot(
+                catalog,
+                catalog.getGeneration(dataset),
+                catalog.requireDataset(dataset).requireVersion(number),
+                catalog.getDatasetRevision(dataset));
+    }
+
+    public SnapshotChunks selectChunks() {
+        return SnapshotChunks.selectForBuild(catalog, version.buildId());
+    }
+
+    /** Imports and file removals change no row of a version, so none of them is an edit. */
+    public SnapshotKey createKey() {
+        return new SnapshotKey(catalog.getBuildKey(version.buildId()), revision, SnapshotKey.NO_EDIT);
+    }
+}
