@@ -44,3 +44,10 @@ For the same reason clients take the revision only from answers, not from the st
 A test cluster that is recreated at the same endpoints starts again at revision 1, and would refuse a long-lived client for ever. The client
 therefore sends `known_cluster_id`, and another cluster ignores the bound. That alone would also drop a lower `min_revision` that the caller gave,
 and the bound known from the answering cluster, so the client checks the answer against both and repeats the query if needed.
+
+## A wrong diagnosis
+
+The added messages shifted the simulation's random stream, and `DisconnectedClientTest` failed: a cancelled search kept its memory for over 8 s.
+The first guess was a cancellation that overtakes its call. Repeating cancellations made the test pass, but only by shifting the stream again: on
+a third stream it failed, and no repeated cancellation had found a call. The memory was held for 21 s, which fits the one simulated slice in 100 that
+takes ten times as long, up to 22 s. The test now waits for such a slice, and makes any slice that starts after the cancellations last at least 200 s.

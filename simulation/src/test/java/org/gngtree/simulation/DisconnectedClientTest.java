@@ -40,8 +40,10 @@ class DisconnectedClientTest {
             scripted.client.sleep(CLIENT_TIMEOUT);
             assertThat(scenario.sumReservedBytes("small_searches")).isPositive();
 
-            // Only the slices that have started must end. All searches together would take over 20 s.
-            scripted.client.sleep(Duration.ofSeconds(8));
+            // A started slice can take 22 s. One that started after the cancellations would take at least 200 s.
+            scripted.client.sleep(Duration.ofMillis(500));
+            setSearchSlowdown(10_000_000);
+            scripted.client.sleep(Duration.ofSeconds(25));
 
             assertThat(scenario.sumReservedBytes("small_searches")).isZero();
             setSearchSlowdown(1);
