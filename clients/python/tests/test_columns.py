@@ -141,7 +141,6 @@ def test_dataset_without_names_accepts_named_columns_once_they_are_listed(new_da
     assert read_rows(new_dataset) == [[1, 2, 3], [2.5, 3.5, 1.5], [2.5, 3.5, 1.5]]
 
 
-@pytest.mark.xfail(strict=False, reason="the catalog does not store the schema yet")
 def test_vector_columns_cannot_contradict_the_schema(new_dataset):
     new_dataset.import_rows(create_frame(["x", "y", "z"]))
 
@@ -176,7 +175,6 @@ def test_only_the_first_import_needs_allow_integer_columns(new_dataset):
 
 
 @pytest.mark.parametrize("convert", [pd.DataFrame, pa.Table.from_pandas, list_tuples])
-@pytest.mark.xfail(strict=False, reason="the catalog does not store the schema yet")
 def test_list_and_label_columns_are_stored_in_the_schema(client, new_dataset, convert):
     frame = pd.DataFrame({"person": [2**60 + 1, 7], "embedding": [[1, 2], [3, 4]]})
 
@@ -191,7 +189,6 @@ def test_list_and_label_columns_are_stored_in_the_schema(client, new_dataset, co
 
 
 @pytest.mark.parametrize(("names", "is_refused"), [(["b", "a", "d"], True), (["a", "b", "c"], False), (None, False)])
-@pytest.mark.xfail(strict=False, reason="the catalog does not store the schema yet")
 def test_names_are_compared_with_those_of_a_concurrent_first_import(new_dataset, names, is_refused):
     class ImportingLabels(list):
         def __getitem__(self, index):

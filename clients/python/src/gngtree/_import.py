@@ -55,7 +55,6 @@ def import_rows(
         "label_column": options.label_column,
         "normalized": options.normalize,
         "resumable": False,
-        "allow_duplicates": True,
     }
     begin_request = create_write("POST", f"{dataset_path}/imports", encode_json(fields))
     session = caller.execute_request(begin_request)

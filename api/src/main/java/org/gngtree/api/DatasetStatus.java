@@ -1,22 +1,20 @@
 package org.gngtree.api;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A dataset and its retained versions in ascending order. The last version answers queries by default.
  *
- * @param columnNames the names of the axes in the first import that had any, or an empty list
+ * @param columnNames the vector columns of the {@link #getSchema schema}
  * @param normalized whether every row was scaled to length 1
  * @param generation greater than that of any deleted dataset that had the same name and any rows. A read that names it
  *     as its {@code knownGeneration} is never answered from such a dataset, even by a node that has missed the deletion.
  * @param revision grows with each import and file removal, and never decreases for a dataset name
  * @param firstBuildId builds with a lower id read none of the dataset's files, such as those of a deleted dataset with the same name
- * @param columnAliases the other column names of later imports, and the {@link ImportRequest#titleWords} of the first
- *     file; null if there are none. Columns that permute one of these lists are not in the order of the axes.
+ * @param matchedFiles in the reply to a commit, the files that it has skipped or that have replaced another; otherwise null
  */
 public record DatasetStatus(
         String name,
@@ -29,7 +27,9 @@ public record DatasetStatus(
         long generation,
         long revision,
         long firstBuildId,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<String>> columnAliases) {
+        @Nullable String labelColumn,
+        List<AttributeDefinition> attributeColumns,
+        @Nullable List<MatchedFile> matchedFiles) {
 
     @JsonCreator
     public DatasetStatus {}
@@ -55,11 +55,31 @@ public record DatasetStatus(
                 generation,
                 0,
                 firstBuildId,
+                null,
+                List.of(),
                 null);
     }
 
-    public List<List<String>> listColumnAliases() {
-        return Objects.requireNonNullElse(columnAliases, List.of());
+    @JsonIgnore
+    public DatasetSchema getSchema() {
+        return new DatasetSchema(dimension, columnNames, labelColumn, attributeColumns, normalized);
+    }
+
+    public DatasetStatus withMatchedFiles(@Nullable List<MatchedFile> files) {
+        return new DatasetStatus(
+                name,
+                dimension,
+                rowCount,
+                retainedVersionCount,
+                columnNames,
+                normalized,
+                versions,
+                generation,
+                revision,
+                firstBuildId,
+                labelColumn,
+                attributeColumns,
+                files);
     }
 
     /** A retained version. After a rollback, two versions have the same {@code buildId}. */

@@ -30,17 +30,10 @@ public interface ImportApi {
     List<OpenImport> listImports();
 
     /**
-     * {@code POST /v1/imports/{id}/commit?chunk_count=N[&last_file_id=F]}: appends all chunks atomically, in index order.
-     * If a file with an id above {@code lastFileId} can conflict with them, it is refused and the import stays open.
+     * {@code POST /v1/imports/{id}/commit?chunk_count=N}: appends the chunks atomically, in index order, except those of
+     * the files that {@link DatasetStatus#matchedFiles} reports as skipped.
      */
-    DatasetStatus commitImport(long importId, int chunkCount, @Nullable Long lastFileId);
-
-    default DatasetStatus commitImport(long importId, int chunkCount) {
-        return commitImport(importId, chunkCount, null);
-    }
-
-    /** {@code POST /v1/imports/{id}/acknowledge}: records that the client has reported the commit to its user. */
-    void acknowledgeImport(long importId);
+    DatasetStatus commitImport(long importId, int chunkCount);
 
     /** {@code DELETE /v1/imports/{id}}: discards an uncommitted import. */
     void abortImport(long importId, @Nullable String idempotencyKey);

@@ -1,27 +1,26 @@
 package org.gngtree.api;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts an import.
+ * Starts an import. {@code dimension}, {@code columnNames}, {@code normalized}, {@code labelColumn} and
+ * {@code attributeColumns} state its {@link DatasetSchema}, which must agree with the dataset's.
  *
  * @param expectedRowCount determines the chunk size and the reserved disk space; 0 if unknown
  * @param labelled whether chunks must be small enough for labels of the maximum size
- * @param fingerprints by file name, a text that identifies the file's contents. The commit is refused if the dataset
- *     holds or has removed a file with one of these fingerprints, unless {@code allowDuplicates} is true.
- * @param columnNames the names of the axes. Names that the dataset has recorded in another order are refused.
- * @param normalized whether the client scales every row to length 1. All imports of a dataset must agree.
+ * @param fingerprints by file name, a text that identifies the file's bytes. The commit skips such a file, or one that
+ *     the workers load, if the dataset holds its fingerprint or its vectors. It always appends other rows.
+ * @param allowDuplicates whether the commit appends every file
+ * @param normalized whether the client scales every row to length 1
  * @param resumable if false, the cluster aborts the import after {@link #IDLE_TIMEOUT}; the default is true
- * @param readerVersion identifies how the client turns files into rows. An open import with another value is aborted if
- *     it has the same key or one of the fingerprints. A client that sends one must acknowledge its commits and
- *     check {@link ImportSession#unacknowledgedImports}.
- * @param titleWords the words of each line above the rows of the first file that can be its header, except for that of
- *     {@code columnNames}. If the dataset has no rows, they become {@link DatasetStatus#columnAliases} until that file is removed.
+ * @param replace whether a file replaces a held one with its name and other contents, which otherwise refuses the commit
+ * @param skipRemoved whether the commit also skips the files that the dataset has removed; by default, if there are fingerprints
  */
 public record ImportRequest(
         int dimension,
@@ -32,12 +31,10 @@ public record ImportRequest(
         @Nullable List<String> columnNames,
         @Nullable Boolean normalized,
         @Nullable Boolean resumable,
-        @Nullable Integer readerVersion,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<String>> titleWords) {
-    public static final int MAX_TITLE_COUNT = 16;
-    /** The upper limit of the characters in the words of a title, joined by spaces. */
-    public static final int MAX_TITLE_LENGTH = 16_384;
-
+        @Nullable String labelColumn,
+        @Nullable List<AttributeDefinition> attributeColumns,
+        @Nullable Boolean replace,
+        @Nullable Boolean skipRemoved) {
     public static final int MAX_FILE_COUNT = 10_000;
     /** The upper limit of the JSON form of this request and of a {@link LoadRequest}, which has each path twice. */
     public static final int MAX_JSON_BYTES = 32 << 20;
@@ -60,43 +57,45 @@ public record ImportRequest(
             @Nullable Boolean labelled,
             @Nullable Map<String, String> fingerprints,
             @Nullable Boolean allowDuplicates) {
-        this(dimension, expectedRowCount, labelled, fingerprints, allowDuplicates, null, null, null);
-    }
-
-    public ImportRequest(
-            int dimension,
-            long expectedRowCount,
-            @Nullable Boolean labelled,
-            @Nullable Map<String, String> fingerprints,
-            @Nullable Boolean allowDuplicates,
-            @Nullable List<String> columnNames,
-            @Nullable Boolean normalized,
-            @Nullable Boolean resumable) {
         this(
                 dimension,
                 expectedRowCount,
                 labelled,
                 fingerprints,
                 allowDuplicates,
-                columnNames,
-                normalized,
-                resumable,
+                null,
+                null,
+                null,
+                null,
+                null,
                 null,
                 null);
     }
 
-    public ImportRequest withSchema(List<String> newColumnNames, boolean isNormalized) {
-        return new ImportRequest(
+    @JsonIgnore
+    public DatasetSchema getSchema() {
+        return new DatasetSchema(
                 dimension,
+                Objects.requireNonNullElse(columnNames, List.of()),
+                labelColumn,
+                Objects.requireNonNullElse(attributeColumns, List.of()),
+                Boolean.TRUE.equals(normalized));
+    }
+
+    public ImportRequest withSchema(DatasetSchema schema) {
+        return new ImportRequest(
+                schema.dimension(),
                 expectedRowCount,
                 labelled,
                 fingerprints,
                 allowDuplicates,
-                newColumnNames,
-                isNormalized,
+                schema.vectorColumns(),
+                schema.normalized(),
                 resumable,
-                readerVersion,
-                titleWords);
+                schema.labelColumn(),
+                schema.attributeColumns(),
+                replace,
+                skipRemoved);
     }
 
     public ImportRequest withResumable(boolean isResumable) {
@@ -109,11 +108,13 @@ public record ImportRequest(
                 columnNames,
                 normalized,
                 isResumable,
-                readerVersion,
-                titleWords);
+                labelColumn,
+                attributeColumns,
+                replace,
+                skipRemoved);
     }
 
-    public ImportRequest withReaderVersion(int newReaderVersion) {
+    public ImportRequest withFilePolicy(boolean replacesFiles, boolean skipsRemoved) {
         return new ImportRequest(
                 dimension,
                 expectedRowCount,
@@ -123,27 +124,9 @@ public record ImportRequest(
                 columnNames,
                 normalized,
                 resumable,
-                newReaderVersion,
-                titleWords);
-    }
-
-    /** Omits the {@code titles} that exceed {@link #MAX_TITLE_LENGTH}, and all but the last {@link #MAX_TITLE_COUNT}. */
-    public ImportRequest withTitleWords(List<List<String>> titles) {
-        List<List<String>> validTitles = titles.stream()
-                .filter(words -> String.join(" ", words).length() <= MAX_TITLE_LENGTH)
-                .toList();
-        return new ImportRequest(
-                dimension,
-                expectedRowCount,
-                labelled,
-                fingerprints,
-                allowDuplicates,
-                columnNames,
-                normalized,
-                resumable,
-                readerVersion,
-                validTitles.isEmpty()
-                        ? null
-                        : validTitles.subList(Math.max(0, validTitles.size() - MAX_TITLE_COUNT), validTitles.size()));
+                labelColumn,
+                attributeColumns,
+                replacesFiles,
+                skipsRemoved);
     }
 }

@@ -1,54 +1,23 @@
 package org.gngtree.api;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An import. Each chunk holds 1 to {@code maxChunkRowCount} rows.
  *
  * @param open false if the idempotency key belongs to an import that is already committed or aborted
- * @param unacknowledged true if the import is committed, but no client has acknowledged that
  * @param storedChunkIndexes the chunks whose rows a resumed import need not send again
  * @param chunkEndpoints the workers' base URLs. Element {@link #selectWorkerIndex} stores a chunk while the available
  *     workers stay the same. Every other node accepts the chunk too, and forwards it.
- * @param unacknowledgedImports while this import is open, the unacknowledged ones that added a file with one of its
- *     fingerprints to the dataset
  */
 public record ImportSession(
-        long id,
-        int maxChunkRowCount,
-        boolean open,
-        boolean unacknowledged,
-        List<Integer> storedChunkIndexes,
-        List<String> chunkEndpoints,
-        List<UnacknowledgedImport> unacknowledgedImports) {
+        long id, int maxChunkRowCount, boolean open, List<Integer> storedChunkIndexes, List<String> chunkEndpoints) {
+
     /** The upper limit of a chunk's size for any dimension. */
     public static final int MAX_CHUNK_BYTES = 32 << 20;
 
     /** 2^32 divided by the golden ratio, whose multiples spread evenly modulo 2^32. */
     private static final int GOLDEN_MULTIPLIER = 0x9E3779B9;
-
-    /** A committed import, with those of its files that the dataset still lists, and the reader version of its request. */
-    public record UnacknowledgedImport(
-            long id, List<ImportedFile> files, @Nullable Integer readerVersion) {}
-
-    /** Releases before 0.4.0 send no {@code unacknowledgedImports}. */
-    @JsonCreator
-    public ImportSession {
-        unacknowledgedImports = Objects.requireNonNullElse(unacknowledgedImports, List.of());
-    }
-
-    public ImportSession(
-            long id,
-            int maxChunkRowCount,
-            boolean open,
-            boolean unacknowledged,
-            List<Integer> storedChunkIndexes,
-            List<String> chunkEndpoints) {
-        this(id, maxChunkRowCount, open, unacknowledged, storedChunkIndexes, chunkEndpoints, List.of());
-    }
 
     /**
      * Returns which of {@code workerCount} workers stores a chunk. Each round of {@code workerCount} consecutive chunks gives

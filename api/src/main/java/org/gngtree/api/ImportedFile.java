@@ -1,6 +1,5 @@
 package org.gngtree.api;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +8,6 @@ import org.jspecify.annotations.Nullable;
  * @param id counts the files of the dataset from 1; names need not be unique
  * @param removed whether the file is kept only for retained versions or for builds that were submitted earlier
  * @param fingerprint the text with which the import identified the file's contents, if any
- * @param unacknowledgedImportId its import, if that is unacknowledged, has a reader version and allowed no duplicates
  */
 public record ImportedFile(
         long id,
@@ -18,25 +16,6 @@ public record ImportedFile(
         long rowCount,
         boolean labelled,
         boolean removed,
-        @Nullable String fingerprint,
-        @Nullable Long unacknowledgedImportId) {
+        @Nullable String fingerprint) {
     public static final int MAX_NAME_LENGTH = 1024;
-
-    @JsonCreator
-    public ImportedFile {}
-
-    public ImportedFile(
-            long id,
-            String name,
-            long firstId,
-            long rowCount,
-            boolean labelled,
-            boolean removed,
-            @Nullable String fingerprint) {
-        this(id, name, firstId, rowCount, labelled, removed, fingerprint, null);
-    }
-
-    public ImportedFile withUnacknowledgedImport(long importId) {
-        return new ImportedFile(id, name, firstId, rowCount, labelled, removed, fingerprint, importId);
-    }
 }

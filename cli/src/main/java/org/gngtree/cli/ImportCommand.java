@@ -5,10 +5,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
-import org.gngtree.cli.ingest.SkippedImports;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.storage.AllowedSources;
-import org.gngtree.formats.storage.InputFile;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,8 +15,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
-        description = "Create a dataset or append to it: all files or none. Repeating an interrupted command"
-                + " finishes its import without duplicating rows.")
+        description =
+                "Create a dataset or append to it: all files or none. Files that it holds are skipped, so repeating a command appends nothing.")
 @SuppressWarnings("NullAway.Init") // Picocli sets parameters and mixins.
 final class ImportCommand implements Callable<Integer> {
     private final Console console;
@@ -29,8 +27,20 @@ final class ImportCommand implements Callable<Integer> {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES_DESCRIPTION)
     List<String> locations;
 
-    @Option(names = "--skip-imported", description = "Skip the files that the dataset already holds.")
+    @Option(
+            names = "--skip-imported",
+            description = "Also skip the files that the dataset has removed, and refuse files that overlap a held one.")
     boolean skipsImported;
+
+    @Option(
+            names = "--allow-duplicates",
+            description = "Append every file, even if the dataset holds its contents or its path.")
+    boolean allowsDuplicates;
+
+    @Option(
+            names = "--replace",
+            description = "Remove a held file whose path has other contents now, and append those.")
+    boolean replacesFiles;
 
     @Option(
             names = "--on-workers",
@@ -50,30 +60,29 @@ final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (skipsImported && allowsDuplicates) {
+            throw new IllegalArgumentException("--skip-imported and --allow-duplicates exclude each other");
+        }
         FileImport.Settings settings = new FileImport.Settings(
-                dataset, input.getReadOptions(), input.getS3Access(), skipsImported, readsOnWorkers);
+                dataset,
+                input.getReadOptions(),
+                input.getS3Access(),
+                skipsImported,
+                allowsDuplicates,
+                replacesFiles,
+                readsOnWorkers);
         try (GngTreeClient client = connection.createClient()) {
             FileImport fileImport = new FileImport(client, console, settings);
             Thread notice = new Thread(
-                    () -> console.printMessage(
-                            "\ngngtree: interrupted; run the same command again to finish the import without duplicating rows"));
+                    () -> console.printMessage("\ngngtree: interrupted; run the same command again to finish the import"
+                            + (allowsDuplicates
+                                    ? ", unless 'gngtree dataset files' lists its files"
+                                    : " without duplicating rows")));
             Runtime.getRuntime().addShutdownHook(notice);
-            FileImport.Result result;
-            List<Long> repeatedIds;
             try {
-                List<InputFile> inputs = input.listFiles(locations, console);
-                result = fileImport.importFiles(inputs);
-                repeatedIds =
-                        skipsImported ? SkippedImports.findImportIds(client.listFiles(dataset), inputs) : List.of();
-                console.printResult(result.status());
+                console.printResult(fileImport.importFiles(input.listFiles(locations, console)));
             } finally {
                 Runtime.getRuntime().removeShutdownHook(notice);
-            }
-            fileImport.acknowledgeResult(result);
-            for (Long importId : repeatedIds) {
-                if (!importId.equals(result.importId())) {
-                    fileImport.acknowledgeResult(new FileImport.Result(result.status(), importId));
-                }
             }
         }
         return CommandLine.ExitCode.OK;

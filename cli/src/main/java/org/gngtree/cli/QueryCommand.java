@@ -91,7 +91,7 @@ abstract sealed class QueryCommand implements Callable<Integer> {
 
     private AxisNames fetchAxisNames(GngTreeClient client) {
         DatasetStatus status = client.getDataset(dataset);
-        return new AxisNames(status.columnNames(), status.listColumnAliases());
+        return new AxisNames(status.columnNames(), List.of());
     }
 
     private QueryRequest applyAttributes(QueryRequest request) {

@@ -48,7 +48,7 @@ class ClusterCommandsIT {
         CommandResult.runInProcess("generate", rows, "--count", 5000, "--distribution", "uniform", "--dimension", 4)
                 .assertSuccess();
 
-        assertThat(runApiCommand("dataset", "import", "prints", rows, rows)
+        assertThat(runApiCommand("dataset", "import", "prints", rows, rows, "--allow-duplicates")
                         .parseJson()
                         .get("row_count")
                         .asLong())

@@ -8,7 +8,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.gngtree.cli.ingest.FileImport;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,10 +27,10 @@ class ConcurrentFileChangeIT extends ImportFixture {
     void fileOfAnIdenticalCommandIsNotReportedAsChanged() throws IOException {
         Path file = writeFile("3.csv", formatRows(300, 600));
 
-        FileImport.Result result = importWithAction(file, "checkNewFiles", () -> assertRowCount(importNewFiles(), 600));
+        DatasetStatus result = importWithAction(file, "checkNewFiles", () -> assertRowCount(importNewFiles(), 600));
 
-        assertThat(result.status().rowCount()).isEqualTo(600);
-        assertThat(result.importId()).isNull();
+        assertThat(result.rowCount()).isEqualTo(600);
+
         assertRowCount(importNewFiles(), 600);
     }
 
@@ -38,9 +38,7 @@ class ConcurrentFileChangeIT extends ImportFixture {
     void fileIsAppendedDuringARemoval() throws IOException {
         Path file = writeFile("3.csv", formatRows(300, 600));
 
-        assertThat(importWithAction(file, "addFiles", this::removeFirstFile)
-                        .status()
-                        .rowCount())
+        assertThat(importWithAction(file, "addFiles", this::removeFirstFile).rowCount())
                 .isEqualTo(500);
     }
 
@@ -57,7 +55,7 @@ class ConcurrentFileChangeIT extends ImportFixture {
     }
 
     /** Runs {@code action} when the method {@code callerName} first accesses {@code file}, directly or indirectly. */
-    private FileImport.Result importWithAction(Path file, String callerName, Runnable action) throws IOException {
+    private DatasetStatus importWithAction(Path file, String callerName, Runnable action) throws IOException {
         InputFile delegate = LocalFile.describeFile(file);
         AtomicBoolean hasRun = new AtomicBoolean();
         InputFile input = (InputFile) Proxy.newProxyInstance(

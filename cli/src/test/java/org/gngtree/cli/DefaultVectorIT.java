@@ -19,7 +19,8 @@ class DefaultVectorIT extends ImportFixture {
 
         for (CommandResult result : List.of(
                 runImport(directory),
-                CommandResult.runInProcess("local", "build", directory, "--output", root.resolve("index")))) {
+                CommandResult.runInProcess(
+                        "local", "build", directory, "--output", directory.resolveSibling(dataset + ".index")))) {
             assertThat(result.err()).containsOnlyOnce("the vector is 'box'").contains("not imported (1): embedding");
         }
     }

@@ -65,7 +65,6 @@ class DirectLoadIT extends ImportFixture {
     }
 
     @Test
-    @ExpectedToFail("K230: a load does not open a file with a row_count of 0")
     void wrongRowCountOfZeroIsRefused() throws IOException {
         Path path = writeFile("1.csv", formatRows(0, 3));
 

@@ -7,82 +7,50 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.OpenImport;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
-import org.gngtree.formats.storage.LocalFile;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A real cluster for each test class, with a dataset name and a directory of input files for each test. */
+/** Gives each test a dataset name in the {@link SharedCluster}, and a directory of input files. */
 abstract class ImportFixture {
-    @TempDir
-    static Path root;
+    @RegisterExtension
+    static final BeforeAllCallback CLUSTER_STARTER =
+            context -> ImportFixture.cluster = SharedCluster.getInstance(context);
 
-    private static Launcher launcher;
-    private static String endpoint;
+    private static SharedCluster cluster;
 
     final String dataset = "d" + UUID.randomUUID();
-    final Path directory = root.resolve(dataset);
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        launcher = Launcher.create(root).withVariable("GNGTREE_IMPORT_SOURCES", root.toString());
-        endpoint = launcher.runCommand(
-                        "cluster",
-                        "start",
-                        "--directory",
-                        root.resolve("cluster"),
-                        "--coordinators=1",
-                        "--workers=1",
-                        "--json")
-                .parseJson()
-                .get("endpoints")
-                .get(0)
-                .asString();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        launcher.runCommand("cluster", "stop", "--directory", root.resolve("cluster"))
-                .assertSuccess();
-    }
+    final Path directory = cluster.root().resolve(dataset);
 
     @BeforeEach
     void createDirectory() throws IOException {
         Files.createDirectory(directory);
     }
 
-    /** Leaves the state of a command that was killed after its commit, and returns the id of its import. */
-    long importWithoutAcknowledgement(Path... paths) throws IOException {
-        List<InputFile> inputs = new ArrayList<>();
-        for (Path path : paths) {
-            inputs.add(LocalFile.describeFile(path));
-        }
-        return Objects.requireNonNull(importInputs(inputs, false).importId());
-    }
-
-    FileImport.Result importInputs(List<InputFile> inputs, boolean skipsImported) throws IOException {
+    DatasetStatus importInputs(List<InputFile> inputs, boolean skipsImported) throws IOException {
         Console console =
                 new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
         try (GngTreeClient client = createClient()) {
             return new FileImport(
                             client,
                             console,
-                            new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, skipsImported, false))
+                            new FileImport.Settings(
+                                    dataset, ReadOptions.DEFAULT, null, skipsImported, false, false, false))
                     .importFiles(inputs);
         }
     }
@@ -108,7 +76,7 @@ abstract class ImportFixture {
 
     CommandResult runCommand(String command, Object... arguments) {
         return CommandResult.runInProcess(Stream.concat(
-                        Stream.of("dataset", command, dataset, "--json", "--endpoint", endpoint),
+                        Stream.of("dataset", command, dataset, "--json", "--endpoint", getEndpoint()),
                         Arrays.stream(arguments))
                 .toArray());
     }
@@ -120,7 +88,7 @@ abstract class ImportFixture {
     }
 
     void buildIndex() {
-        CommandResult.runInProcess("build", "submit", dataset, "--wait", "--endpoint", endpoint)
+        CommandResult.runInProcess("build", "submit", dataset, "--wait", "--endpoint", getEndpoint())
                 .assertSuccess();
     }
 
@@ -128,11 +96,17 @@ abstract class ImportFixture {
         assertThat(result.parseJson().get("row_count").asLong()).isEqualTo(expectedCount);
     }
 
+    Optional<OpenImport> findOpenImport(GngTreeClient client) {
+        return client.listImports().stream()
+                .filter(open -> open.dataset().equals(dataset))
+                .findFirst();
+    }
+
     static String getEndpoint() {
-        return endpoint;
+        return cluster.endpoint();
     }
 
     static GngTreeClient createClient() {
-        return new GngTreeClient(ClientOptions.create(List.of(endpoint)));
+        return new GngTreeClient(ClientOptions.create(List.of(getEndpoint())));
     }
 }

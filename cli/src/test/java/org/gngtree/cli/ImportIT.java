@@ -89,7 +89,7 @@ class ImportIT {
     }
 
     @Test
-    void repeatedImportAppendsAgainUnlessImportedFilesAreSkipped() throws IOException {
+    void repeatedImportAppendsAgainOnlyIfDuplicatesAreAllowed() throws IOException {
         Path nightly = Files.createDirectory(directory.resolve("nightly"));
         Path first = generateFile(nightly.resolve("1.fbin"), 100);
         Files.copy(SAMPLES.resolve("empty.parquet"), nightly.resolve("0.parquet"));
@@ -101,12 +101,12 @@ class ImportIT {
                 .contains("skipped 1 of 1 files");
         generateFile(nightly.resolve("2.fbin"), 20, "--seed", 7);
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(120);
-        assertThat(importRows("nightly", first)).isEqualTo(220);
-        assertThat(importRows("nightly", first)).isEqualTo(320);
+        assertThat(importRows("nightly", first, "--allow-duplicates")).isEqualTo(220);
+        assertThat(importRows("nightly", first, "--allow-duplicates")).isEqualTo(320);
         generateFile(first, 3);
         runApiCommand("dataset", "import", "nightly", nightly, "--skip-imported")
                 .assertFailure("1.fbin", "remove-file");
-        assertThat(importRows("nightly", first)).isEqualTo(323);
+        assertThat(importRows("nightly", first, "--allow-duplicates")).isEqualTo(323);
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(323);
         runApiCommand("dataset", "delete", "nightly").assertSuccess();
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(23);
@@ -221,8 +221,8 @@ class ImportIT {
         runApiCommand("dataset", "remove-file", "uploaded", "--id", 1).assertSuccess();
 
         assertThat(importLastRow("c,0.0")).isZero();
-        assertThat(importLastRow("d,0.0")).isEqualTo(3);
-        assertThat(importLastRow("c,0.5")).isEqualTo(6);
+        assertThat(importLastRow("d,0.0")).isZero();
+        assertThat(importLastRow("c,0.5")).isEqualTo(3);
     }
 
     @Test
@@ -248,7 +248,7 @@ class ImportIT {
         Path permuted = Files.writeString(shared.resolve("yx.csv"), "y,x\n4.5,3.5\n");
         importRows("axes", Files.writeString(shared.resolve("xy.csv"), "x,y\n1.5,2.5\n"));
         importRows("axes", permuted);
-        importRows("axes", permuted, "--on-workers");
+        importRows("axes", permuted, "--on-workers", "--allow-duplicates");
 
         assertSameDigest("axes", Files.writeString(directory.resolve("axes.csv"), "1.5,2.5\n3.5,4.5\n3.5,4.5\n"));
         assertThat(runApiCommand("query", "axes", "--file", permuted, "--k", 1).parseHits())
@@ -259,7 +259,7 @@ class ImportIT {
     void allImportsOfADatasetAreNormalizedOrNone() throws IOException {
         Path file = Files.writeString(shared.resolve("long.csv"), "1.5,2.0\n");
         importRows("unit", file, "--normalize");
-        importRows("unit", file, "--normalize", "--on-workers");
+        importRows("unit", file, "--normalize", "--on-workers", "--allow-duplicates");
         importRows("raw", file);
 
         runApiCommand("dataset", "import", "unit", file).assertFailure("import with --normalize");
@@ -306,19 +306,15 @@ class ImportIT {
         }
     }
 
+    /** A command that is killed after its commit leaves the same state as one that succeeds. */
     @Test
-    void importInterruptedAfterItsCommitIsCompletedOnce() throws IOException {
+    void repetitionAfterTheCommitAppendsNothingUntilTheDatasetIsDeleted() {
         Path file = generateFile(directory.resolve("interrupted.fbin"), 100);
         assertThat(importRows("interrupted", file)).isEqualTo(100);
+        assertThat(importRows("interrupted", file)).isEqualTo(100);
 
-        commitWithoutAcknowledgement("interrupted", file);
-        assertThat(importRows("interrupted", file)).isEqualTo(200);
-        assertThat(importRows("interrupted", file)).isEqualTo(300);
-
-        commitWithoutAcknowledgement("interrupted", file);
         runApiCommand("dataset", "delete", "interrupted").assertSuccess();
         assertThat(importRows("interrupted", file)).isEqualTo(100);
-        assertThat(importRows("interrupted", file)).isEqualTo(200);
     }
 
     /** The second file becomes unreadable once the import is open, which leaves the chunks of the first. */
@@ -346,7 +342,7 @@ class ImportIT {
                 }
             }
         });
-        assertThatThrownBy(() -> importWithoutAcknowledgement("resumed", LocalFile.describeFile(allowed), unreliable))
+        assertThatThrownBy(() -> importInputs("resumed", LocalFile.describeFile(allowed), unreliable))
                 .hasMessageContaining("no reply");
         CommandResult retry = runApiCommand("dataset", "import", "resumed", allowed, forbidden);
 
@@ -393,7 +389,12 @@ class ImportIT {
 
         runS3Import(SeaweedServer.SECRET_ACCESS_KEY, "objects", "s3://lab/day 1", "--on-workers")
                 .assertSuccess();
-        runS3Import(SeaweedServer.SECRET_ACCESS_KEY, "tables", "s3://lab/tables/?.*", "--label-column=name")
+        runS3Import(
+                        SeaweedServer.SECRET_ACCESS_KEY,
+                        "tables",
+                        "s3://lab/tables/?.*",
+                        "--allow-duplicates",
+                        "--label-column=name")
                 .assertSuccess();
         assertThat(runS3Import(SeaweedServer.SECRET_ACCESS_KEY, "objects", "s3://lab/day 10", "--skip-imported")
                         .assertSuccess()
@@ -413,15 +414,11 @@ class ImportIT {
         }
     }
 
-    /** Leaves the state of a command that was killed between its commit and the reply. */
-    private static void commitWithoutAcknowledgement(String dataset, Path file) throws IOException {
-        importWithoutAcknowledgement(dataset, LocalFile.describeFile(file));
-    }
-
-    private static void importWithoutAcknowledgement(String dataset, InputFile... files) throws IOException {
+    private static void importInputs(String dataset, InputFile... files) throws IOException {
         Console console =
                 new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
-        FileImport.Settings settings = new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false);
+        FileImport.Settings settings =
+                new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false, false, false);
         try (GngTreeClient client = createClient()) {
             new FileImport(client, console, settings).importFiles(List.of(files));
         }

@@ -115,7 +115,6 @@ class MonitoringIT {
             api.callOperation("uploadChunk", "AAAABBBB", 204, importId, 0, "two.fbin");
             api.callOperation("uploadLabels", "{\"labels\": [\"a\", \"b\"]}", 204, importId, 0);
             api.callOperation("commitImport", "", 200, importId, 1);
-            api.callOperation("acknowledgeImport", "", 204, importId);
             long id = awaitCommit(api.callOperation("submitBuild", "{\"plan\": {\"shuffle\": \"pull\"}}", 202, "tiny")
                     .get("id")
                     .asLong());

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.storage.ContentDigest;
 import org.junit.jupiter.api.Test;
@@ -31,7 +31,7 @@ class RepeatedImportIT extends ImportFixture {
     void arrayWithoutRowsDoesNotMakeARepetitionAppend() throws IOException {
         Path rows = writeFile("1.csv", "1.5,2.5\n");
         Path empty = writeEmptyArray();
-        importWithoutAcknowledgement(rows, empty);
+        assertRowCount(runImport(rows, empty), 1);
 
         assertRowCount(runImport(directory), 1);
     }
@@ -50,77 +50,78 @@ class RepeatedImportIT extends ImportFixture {
         writeFile("mount-a/1.csv", "1.5,2.5\n");
         writeFile("mount-b/1.csv", "1.5,2.5\n");
         Path file = setLink("data", "mount-a").resolve("1.csv");
-        importWithoutAcknowledgement(file);
+        assertRowCount(runImport(file), 1);
 
         setLink("data", "mount-b");
 
         assertRowCount(runImport(file), 1);
-        assertRowCount(runImport(file), 2);
     }
 
     @Test
     void repetitionIsRecognizedAlthoughALinkSelectsTheFormat() throws IOException {
         writeFile("export.txt", "[1.5, 2.5]\n");
         Path link = setLink("1.jsonl", "export.txt");
-        importWithoutAcknowledgement(link);
+        assertRowCount(runImport(link), 1);
 
         assertRowCount(runImport(link), 1);
     }
 
-    /** Release 0.3.0 found no header above a comment, so its key covers no column names. */
-    @Test
-    void repetitionIsRecognizedAlthoughAnEarlierReleaseReadNoHeader() throws IOException {
-        Path file = writeFile("1.csv", "x,y\n# calibrated\n0.0,0.0\n");
-        assertRowCount(runImport(file), 1);
-        try (GngTreeClient client = createClient()) {
-            String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
-            ImportRequest request = new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true)
-                    .withSchema(List.of(), false);
-            String key = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(request)) + "-0";
-            long importId = client.beginImport(dataset, request, key).id();
-            client.uploadChunk(importId, 0, file.toString(), new byte[2 * Float.BYTES]);
-            client.commitImport(importId, 1);
-        }
-
-        assertRowCount(runImport(file), 2);
-    }
-
-    /** Release 0.3.0 read a file again through each link. */
-    @Test
-    void repetitionIsRecognizedAlthoughAnEarlierReleaseReadALinkToo() throws IOException {
-        String file = writeFile("1.csv", "1.5,2.5\n").toString();
-        String link = setLink("latest.csv", "1.csv").toString();
-        assertRowCount(runImport(file), 1);
-        try (GngTreeClient client = createClient()) {
-            String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
-            ImportRequest request = new ImportRequest(2, 2, false, Map.of(file, fingerprint, link, fingerprint), true);
-            long importId = client.beginImport(dataset, request, dataset).id();
-            client.uploadChunk(importId, 0, file, new byte[2 * Float.BYTES]);
-            client.uploadChunk(importId, 1, link, new byte[2 * Float.BYTES]);
-            client.commitImport(importId, 2);
-        }
-
-        assertRowCount(runImport(directory), 3);
-        assertRowCount(runImport(directory), 4);
-    }
-
-    @Test
-    void repetitionThatSelectsOtherFilesIsRefused() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"--on-workers=false", "--on-workers=true"})
+    void repetitionAppendsOnlyItsNewFiles(String reader) throws IOException {
         Path first = writeFile("1.csv", "1.5,2.5\n");
-        Path second = writeFile("2.csv", "3.5,4.5\n");
-        importWithoutAcknowledgement(first, second);
-        Path third = writeFile("3.csv", "5.5,6.5\n");
+        assertRowCount(runImport(first, first, writeFile("2.tsv", "1.5\t2.5\n"), reader), 1);
+        writeFile("3.csv", "3.5,4.5\n");
 
-        runImport(directory).assertFailure("1.csv", "interrupted", "--skip-imported");
-        runImport(second).assertFailure("2.csv", "interrupted");
-        runImport(first, second, first).assertFailure("interrupted");
+        CommandResult repetition = runImport(directory, reader);
+
+        assertRowCount(repetition, 2);
+        assertThat(repetition.err()).contains("skipped 2 of 3 files", "--allow-duplicates");
+        assertRowCount(runImport(first, first, "--allow-duplicates", reader), 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--on-workers=false", "--on-workers=true"})
+    void fileThatDiffersOnlyInItsLabelsIsRefusedUnlessItReplacesItself(String reader) throws IOException {
+        Path file = writeFile("1.csv", "name,x,y\na,1.5,2.5\n");
+        Path corrected = writeFile("2.csv", "name,x,y\nb,1.5,2.5\n");
+
+        runImport(directory, "--label-column=name", reader).assertFailure("2.csv", "same import", "other labels");
+        assertThat(runImport(file, "--label-column=name", reader).err())
+                .contains("dimension 2; vector x, y; label name");
+        runImport(corrected, "--label-column=name", "--replace", reader).assertFailure("other labels", "--id 1");
+        Files.move(corrected, file, StandardCopyOption.REPLACE_EXISTING);
+        assertRowCount(runImport(file, "--label-column=name", "--replace", reader), 1);
+        buildIndex();
         try (GngTreeClient client = createClient()) {
-            assertThat(client.listImports()).isEmpty();
+            assertThat(client.runQuery(dataset, QueryRequest.createRadius(new float[] {1.5f, 2.5f}, 0))
+                            .labels())
+                    .containsExactly("b");
         }
-        assertRowCount(importNewFiles(), 3);
-        assertRowCount(runImport(third, writeFile("copy.csv", "1.5,2.5\n")), 5);
-        assertRowCount(runImport(first, second), 5);
-        assertRowCount(runImport(second), 6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--skip-imported=false", "--skip-imported=true"})
+    void grownFileIsRefusedUntilItReplacesTheHeldOne(String option) throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", formatRows(0, 100)), option), 100);
+        writeFile("1.csv", formatRows(0, 150));
+
+        runImport(directory, option).assertFailure("same path", "--replace");
+        assertThat(runImport(directory, option, "--replace").err()).contains("has replaced file 1");
+        assertRowCount(runImport(directory, option, "--replace"), 150);
+        assertThat(runCommand("files").parseJson().findValuesAsString("id")).containsExactly("2");
+    }
+
+    /** The held contents move to another file of the command, or the path gets the contents of another held file. */
+    @Test
+    void replacementLeavesExactlyTheContentsOfTheCommand() throws IOException {
+        assertRowCount(runImport(writeFile("current.csv", formatRows(0, 10))), 10);
+        writeFile("1.csv", formatRows(0, 10));
+        writeFile("current.csv", formatRows(10, 30));
+        assertRowCount(runImport(directory, "--replace"), 30);
+
+        writeFile("current.csv", formatRows(0, 10));
+        assertRowCount(runImport(directory, "--replace"), 10);
     }
 
     /** The key is that of releases 0.2.0 and 0.3.0, which misread some files. */
@@ -130,38 +131,29 @@ class RepeatedImportIT extends ImportFixture {
         assertRowCount(runImport(writeFile("copy.csv", "1.5,2.5\n")), 1);
         try (GngTreeClient client = createClient()) {
             String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
-            ImportRequest request = new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true)
-                    .withSchema(List.of(), false);
+            ImportRequest request = new ImportRequest(
+                    2,
+                    1,
+                    false,
+                    Map.of(file.toString(), fingerprint),
+                    true,
+                    List.of(),
+                    false,
+                    null,
+                    null,
+                    null,
+                    null,
+                    null);
             String key = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(request)) + "-0";
             long importId = client.beginImport(dataset, request, key).id();
             client.uploadChunk(importId, 0, file.toString(), new byte[2 * Float.BYTES]);
 
-            CommandResult result = runImport(file);
+            CommandResult result = runImport(file, "--allow-duplicates");
 
             assertRowCount(result, 2);
             assertThat(result.err()).doesNotContain("resuming");
             assertThat(client.getRow(dataset, 1).vector()).containsExactly(1.5f, 2.5f);
-            assertThatThrownBy(() -> client.commitImport(importId, 1)).hasMessageContaining("aborted");
-        }
-    }
-
-    /** The key is that of releases 0.2.0 and 0.3.0, whose interrupted imports a later release must find. */
-    @Test
-    void keyDependsOnlyOnTheCommandAndTheContents() throws IOException {
-        writeFile("mount/1.csv", "1.5,2.5\n");
-        Path file = setLink("data", "mount").resolve("1.csv");
-        importWithoutAcknowledgement(file);
-
-        try (GngTreeClient client = createClient()) {
-            String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
-            String key = ContentDigest.digestText(
-                    ("{\"dimension\":2,\"expected_row_count\":1,\"labelled\":false,\"fingerprints\":{\"%s\":\"%s\"},"
-                                    + "\"allow_duplicates\":true,\"column_names\":[],\"normalized\":false}")
-                            .formatted(file, fingerprint));
-            ImportRequest request = new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true);
-
-            assertThat(client.beginImport(dataset, request, key + "-0").unacknowledged())
-                    .isTrue();
+            client.abortImport(importId);
         }
     }
 
@@ -179,14 +171,12 @@ class RepeatedImportIT extends ImportFixture {
     }
 
     @Test
-    void repetitionAppendsNothingAfterOneFileWasRemoved() throws IOException {
-        importWithoutAcknowledgement(writeFile("1.csv", "1.5,2.5\n"), writeFile("2.csv", "3.5,4.5\n"));
+    void removedFileReturnsOnlyWithoutSkipImported() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "1.5,2.5\n"), writeFile("2.csv", "3.5,4.5\n")), 2);
         runCommand("remove-file", "--id", 2).assertSuccess();
 
-        CommandResult repetition = runImport(directory);
-
-        assertRowCount(repetition, 1);
-        assertThat(repetition.err()).contains("nothing was appended", "1 of them");
+        assertRowCount(importNewFiles(), 1);
+        assertRowCount(runImport(directory), 2);
     }
 
     @Test
@@ -253,8 +243,8 @@ class RepeatedImportIT extends ImportFixture {
 
         writeFile("current.csv", formatRows(10, 20));
 
-        importNewFiles().assertFailure("same path", "--id 1", "without --skip-imported");
-        assertRowCount(runImport(current), 20);
+        importNewFiles().assertFailure("same path", "--id 1", "--allow-duplicates");
+        assertRowCount(runImport(current, "--allow-duplicates"), 20);
         writeFile("2.csv", formatRows(20, 30));
         assertRowCount(importNewFiles(), 30);
     }
@@ -276,7 +266,7 @@ class RepeatedImportIT extends ImportFixture {
         writeFile("1.csv", "a,b,note\n1.5,2.5,x\n");
         assertRowCount(importNewFiles("--ignore-column=note"), 1);
 
-        importNewFiles("--label-column=note").assertFailure("same bytes");
+        importNewFiles("--label-column=note").assertFailure("other labels");
     }
 
     @Test
@@ -477,93 +467,13 @@ class RepeatedImportIT extends ImportFixture {
         assertRowCount(importNewFiles(), 2);
     }
 
-    /** Release 0.3.0 recorded no names for a file with a comment below its header, and units instead of names. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void firstFileNamesTheAxesAlthoughItsNamesWereNotRecorded(boolean hasRecordedUnits) throws IOException {
-        Path first = writeFile("1.csv", "height,width\nmm,mm\n1.5,2.5\n");
-        try (GngTreeClient client = createClient()) {
-            ImportRequest request =
-                    new ImportRequest(2, 1).withSchema(hasRecordedUnits ? List.of("mm", "mm") : List.of(), false);
-            long importId = client.beginImport(dataset, request, null).id();
-            client.uploadChunk(
-                    importId,
-                    0,
-                    first.toString(),
-                    ByteBuffer.allocate(2 * Float.BYTES)
-                            .order(ByteOrder.LITTLE_ENDIAN)
-                            .putFloat(1.5f)
-                            .putFloat(2.5f)
-                            .array());
-            client.commitImport(importId, 1);
-
-            assertRowCount(runImport(writeFile("2.csv", "width,height\n4.5,3.5\n")), 2);
-            assertRowCount(runImport(writeFile("3.csv", "height,width\n5.5,6.5\n")), 3);
-
-            assertThat(client.getRow(dataset, 1).vector()).containsExactly(3.5f, 4.5f);
-            assertThat(client.getRow(dataset, 2).vector()).containsExactly(5.5f, 6.5f);
-
-            Path converted = writeFile("2.tsv", "width\theight\n4.5\t3.5\n");
-            assertRowCount(runImport(converted, "--skip-imported"), 3);
-            assertRowCount(runImport(converted, writeFile("4.csv", "width,height\n8.5,7.5\n"), "--skip-imported"), 4);
-            assertThat(client.getRow(dataset, 3).vector()).containsExactly(7.5f, 8.5f);
-        }
-    }
-
-    @Test
-    void headerWithoutOneNamePerColumnIsComparedWithThatOfTheFirstFile() throws IOException {
-        assertRowCount(runImport(writeFile("1.csv", "# sepal length sepal width\n1.5 2.5\n")), 1);
-        assertRowCount(runImport(writeFile("2.csv", "# sepal length sepal width\n3.5 4.5\n")), 2);
-        Path reordered = writeFile("3.csv", "# sepal width sepal length\n6.5 5.5\n");
-
-        runImport(reordered).assertFailure("3.csv", "1.csv", "in another order");
-        importNewFiles().assertFailure("3.csv", "in another order");
-        runImport(writeFile("4.csv", "sepal_width,sepal_length\n6.5,5.5\n")).assertFailure("in another order");
-        assertRowCount(runImport(reordered, "--vector-column", "2,1"), 3);
-    }
-
-    @Test
-    void reorderedHeaderWithoutNamesIsRefusedAfterTheFirstFileIsDeleted() throws IOException {
-        Path first = writeFile("1.csv", "# sepal length sepal width\n1.5 2.5\n");
-        assertRowCount(runImport(first), 1);
-        Files.delete(first);
-
-        runImport(writeFile("2.csv", "# sepal width sepal length\n4.5 3.5\n")).assertFailure("in another order");
-    }
-
-    @Test
-    void firstNamesOfADatasetWithRowsAreReported() throws IOException {
-        assertRowCount(runImport(writeFile("1.csv", "1.5,2.5\n")), 1);
-        writeFile("1.csv", "height,width\n7.5,8.5\n");
-
-        CommandResult result = runImport(writeFile("2.csv", "width,height\n4.5,3.5\n"));
-
-        assertThat(result.parseJson().get("column_names").get(0).asString()).isEqualTo("width");
-        assertThat(result.err()).contains("by position", "width, height");
-    }
-
-    @Test
-    void permutedDefaultNamesAreRefusedBesideRowsWithoutNames() throws IOException {
-        Path permuted = writeFile("2.jsonl", "{\"1\": 4.5, \"0\": 3.5}\n");
-        Path unnamed = writeFile("1.csv", "1.5,2.5\n");
-        runImport(unnamed, permuted).assertFailure("2.jsonl", "default column names");
-        assertRowCount(runImport(unnamed), 1);
-
-        runImport(permuted).assertFailure("2.jsonl", "default column names");
-        runImport(writeFile("3.csv", "5.5,6.5\n"), permuted).assertFailure("2.jsonl", "default column names");
-        CommandResult.runInProcess("local", "scan", unnamed, "--file", permuted, "--k=1")
-                .assertFailure("default column names", "--query-column");
-        assertRowCount(runImport(permuted, "--vector-column=0,1"), 2);
-        assertRowCount(runImport(unnamed, permuted), 4);
-    }
-
     @Test
     void integersThatCollideAcrossTasksOfTheWorkersAreRefused() throws IOException {
         writeFile("1.csv", "1700000000\n");
         writeFile("2.csv", "1700000001\n");
 
         runImport(directory, "--on-workers").assertFailure("2.csv", "--allow-rounding");
-        assertRowCount(runImport(directory, "--on-workers", "--allow-rounding"), 2);
+        assertRowCount(runImport(directory, "--on-workers", "--allow-rounding", "--allow-duplicates"), 2);
     }
 
     @Test

@@ -61,19 +61,11 @@ public sealed interface ImportCalls extends ImportApi permits GngTreeClient {
     }
 
     @Override
-    default DatasetStatus commitImport(long importId, int chunkCount, @Nullable Long lastFileId) {
-        String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount
-                + (lastFileId == null ? "" : "&last_file_id=" + lastFileId);
+    default DatasetStatus commitImport(long importId, int chunkCount) {
+        String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
         return getConnection()
                 .getDatasetCaller()
                 .fetchStatus(ApiCall.create("POST", path).withIdempotencyKey(null));
-    }
-
-    @Override
-    default void acknowledgeImport(long importId) {
-        getConnection()
-                .executeCall(ApiCall.create("POST", "/v1/imports/" + importId + "/acknowledge")
-                        .withIdempotencyKey(null));
     }
 
     @Override

@@ -107,7 +107,6 @@ class ChunkUploaderTest {
                 9,
                 1,
                 true,
-                false,
                 List.of(),
                 Stream.of(workers).map(FakeNode::getEndpoint).toList());
     }

@@ -29,8 +29,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(50)
 class DatasetImportTest {
     private static final int CHUNK_ROW_COUNT = 3;
-    private static final ImportSession SESSION =
-            new ImportSession(9, CHUNK_ROW_COUNT, true, false, List.of(), List.of());
+    private static final ImportSession SESSION = new ImportSession(9, CHUNK_ROW_COUNT, true, List.of(), List.of());
     private static final ImportRequest REQUEST = new ImportRequest(2, 0);
     private static final Reply STORED = new Reply(200, "");
 

@@ -41,7 +41,6 @@ class WriteRequestTest {
                 () -> client.uploadLabels(1, 0, List.of("a")),
                 () -> client.loadFiles(1, LOAD),
                 () -> client.commitImport(1, 1),
-                () -> client.acknowledgeImport(1),
                 () -> client.abortImport(1),
                 () -> client.removeFile("d", 1),
                 () -> client.cancelBuild(1),
@@ -171,7 +170,7 @@ class WriteRequestTest {
     void importRefusesRowsAfterItsCommit() throws IOException {
         cluster.addNode(request -> Reply.createSuccess(
                 request.line().endsWith("/imports")
-                        ? new ImportSession(1, 10, true, false, List.of(), List.of())
+                        ? new ImportSession(1, 10, true, List.of(), List.of())
                         : new DatasetStatus("d", 1, 0, 2, List.of(), false, List.of(), 1, 1)));
 
         try (DatasetImport rows = DatasetImport.begin(cluster.createClient(), "d", new ImportRequest(1, 0))) {

@@ -76,7 +76,7 @@ class LargeCatalogTest {
             for (int fileIndex = 0; fileIndex < FILES_PER_IMPORT; fileIndex++) {
                 fingerprints.put(drawHexString(random, 110), drawHexString(random, 64));
             }
-            var request = new ImportRequest(2, FILES_PER_IMPORT, null, fingerprints, null, null, null, null);
+            var request = new ImportRequest(2, FILES_PER_IMPORT, null, fingerprints, null);
             String name = "other-" + importIndex;
             client.callNode(cluster.getNode("worker-1"), api -> api.beginImport(name, request, name));
         }

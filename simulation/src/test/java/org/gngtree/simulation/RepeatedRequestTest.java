@@ -62,8 +62,7 @@ class RepeatedRequestTest {
                     api -> api.abortImport(importId, "key"),
                     withRequestId("call", api -> api.uploadChunk(importId, 0, null, ROW)),
                     withRequestId("call", api -> api.uploadLabels(importId, 0, List.of("label"))),
-                    withRequestId("call", api -> api.commitImport(importId, 0)),
-                    withRequestId("call", api -> api.acknowledgeImport(importId)));
+                    withRequestId("call", api -> api.commitImport(importId, 0)));
             assertRefused(requests, ErrorCode.NOT_FOUND);
             client.runWithRetries("begin", api -> api.beginImport("d", IMPORT, "open"));
             client.runWithRetries("build", api -> api.submitBuild("d", BUILD, "second"));
@@ -101,7 +100,8 @@ class RepeatedRequestTest {
             client.runWithRetries("begin", api -> api.beginImport("d", IMPORT, "key"));
             client.runWithRetries("rollback", api -> api.rollBackDataset("d", 1, true, "key"));
             client.runWithRetries("remove", api -> api.removeFile("d", 1, "key"));
-            ImportRequest explicitDefaults = new ImportRequest(2, 0, false, Map.of(), false, List.of(), false, true);
+            ImportRequest explicitDefaults = new ImportRequest(
+                    2, 0, false, Map.of(), false, List.of(), false, true, null, List.of(), false, false);
             client.runWithRetries("begin", api -> api.beginImport("d", explicitDefaults, "key"));
             client.runWithRetries(
                     "build", api -> api.submitBuild("d", createBuild(ExecutionPlan.RowFiles.ON_BUILDER), "first"));
@@ -127,7 +127,6 @@ class RepeatedRequestTest {
                     .id();
             client.runWithRetries("upload", api -> api.uploadChunk(importId, 0, null, ROW));
             client.runWithRetries("commit", api -> api.commitImport(importId, 1));
-            client.runWithRetries("acknowledge", api -> api.acknowledgeImport(importId));
 
             assertRefused(
                     List.of(api -> api.commitImport(importId, 0), api -> api.commitImport(importId, 2)),

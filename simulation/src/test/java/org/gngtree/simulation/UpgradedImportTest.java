@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A client without a reader version continues an import that was open during the upgrade from release 0.3.0. */
+/** A client continues an import that was open during the upgrade from release 0.3.0. */
 class UpgradedImportTest {
     private static final String FILE_NAME = "a.h5";
     private static final Map<String, String> FINGERPRINTS = Map.of(FILE_NAME, "fingerprint");
@@ -37,7 +37,7 @@ class UpgradedImportTest {
             ImportSession earlier = beginImport(FINGERPRINTS, "key-0");
 
             assertThat(earlier.open()).isFalse();
-            assertThat(earlier.unacknowledged()).isFalse();
+            assertThatThrownBy(() -> commitImport(earlier.id())).hasMessageContaining("aborted");
             long importId = beginImport(FINGERPRINTS, "key-1").id();
             uploadChunk(importId, FILE_NAME);
             assertThat(beginImport(FINGERPRINTS, "key-1").storedChunkIndexes()).containsExactly(0);
@@ -69,7 +69,7 @@ class UpgradedImportTest {
             commitImport(importId);
             restartWithLogOfEarlierRelease();
 
-            assertThat(beginImport(FINGERPRINTS, "key").unacknowledged()).isTrue();
+            assertThat(beginImport(FINGERPRINTS, "key").open()).isFalse();
             assertThat(commitImport(importId).rowCount()).isEqualTo(1);
         });
     }

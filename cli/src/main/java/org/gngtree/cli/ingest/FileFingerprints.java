@@ -1,6 +1,7 @@
 package org.gngtree.cli.ingest;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Gatherers;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
@@ -18,18 +21,26 @@ import org.gngtree.formats.storage.ContentDigest;
 import org.gngtree.formats.storage.InputFile;
 
 /** The fingerprints of the files of one command. They depend on the bytes and the read options, not on path or time. */
-final class FileFingerprints {
+final class FileFingerprints implements AutoCloseable {
     private static final int THREAD_COUNT = 8;
     private static final int OPTIONS_DIGEST_LENGTH = 16;
 
     /** So many locations of the maximum length fit one request. */
     private static final int FILES_PER_REQUEST = 1000;
 
-    private final Map<InputFile, String> digests = new HashMap<>();
+    private final FutureTask<Map<InputFile, String>> digestTask;
     private final String optionsDigest;
 
-    /** Reads all of {@code inputs}, or has the workers read them. */
-    FileFingerprints(ClusterApi client, FileImport.Settings settings, List<InputFile> inputs) throws IOException {
+    /** Starts to read all of {@code inputs}, or has the workers read them, while the command connects and inspects them. */
+    FileFingerprints(ClusterApi client, FileImport.Settings settings, List<InputFile> inputs) {
+        digestTask = new FutureTask<>(() -> digestInputs(client, settings, inputs));
+        Thread.startVirtualThread(digestTask);
+        optionsDigest = digestOptions(settings.readOptions());
+    }
+
+    private static Map<InputFile, String> digestInputs(
+            ClusterApi client, FileImport.Settings settings, List<InputFile> inputs) throws IOException {
+        Map<InputFile, String> digests = new HashMap<>();
         for (List<InputFile> batch :
                 inputs.stream().gather(Gatherers.windowFixed(FILES_PER_REQUEST)).toList()) {
             List<DigestRequest.SizedFile> files = new ArrayList<>();
@@ -46,7 +57,7 @@ final class FileFingerprints {
                 digests.put(batch.get(index), batchDigests.get(index));
             }
         }
-        optionsDigest = digestOptions(settings.readOptions());
+        return digests;
     }
 
     String getFingerprint(InputFile input) {
@@ -55,7 +66,33 @@ final class FileFingerprints {
 
     /** Returns the part of the fingerprint that does not depend on the read options. */
     String getContentPrefix(InputFile input) {
-        return FileIdentity.CONTENT_FINGERPRINT_PREFIX + Objects.requireNonNull(digests.get(input)) + ":";
+        return FileIdentity.CONTENT_FINGERPRINT_PREFIX
+                + Objects.requireNonNull(awaitDigests().get(input)) + ":";
+    }
+
+    /** Returns whether the command has no option that changes the rows or labels of a file. */
+    boolean hasDefaultOptions() {
+        return optionsDigest.equals(digestOptions(ReadOptions.DEFAULT));
+    }
+
+    @Override
+    public void close() {
+        digestTask.cancel(true);
+    }
+
+    private Map<InputFile, String> awaitDigests() {
+        try {
+            return digestTask.get();
+        } catch (ExecutionException exception) {
+            throw switch (exception.getCause()) {
+                case IOException failure -> new UncheckedIOException(failure);
+                case RuntimeException failure -> failure;
+                case null, default -> new IllegalStateException(exception);
+            };
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new UncheckedIOException(new InterruptedIOException("the import was interrupted"));
+        }
     }
 
     private static List<byte[]> digestSegments(List<InputFile> inputs, List<ContentDigest.Segment> segments) {

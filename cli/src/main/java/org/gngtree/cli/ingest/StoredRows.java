@@ -16,6 +16,7 @@ import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cli.ingest.AnchoredRows.Anchor;
 import org.gngtree.formats.VectorFile;
 
 /** Compares new files with the rows of a dataset's present files, whose hashes it fetches and caches. */
@@ -165,6 +166,6 @@ final class StoredRows extends AnchoredRows {
 
     @Override
     IOException createError(VectorFile file, ImportedFile known, String relation) {
-        return ChangedFileCheck.createError(file.input(), dataset, known.id(), known.name(), relation);
+        return new FileConflictException(file.input(), dataset, known.id(), known.name(), relation);
     }
 }

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -277,14 +278,13 @@ public record Catalog(
                         requireBuild(version.buildId()).specification().rowCount(),
                         version.treeDigest()))
                 .toList();
-        RowSchema schema = dataset.input().selectSchema();
-        List<List<String>> aliases = dataset.input().listColumnAliases();
+        DatasetSchema schema = dataset.getSchema();
         return new DatasetStatus(
                 name,
                 dataset.dimension(),
                 dataset.input().countRows(),
                 dataset.retainedVersionCount(),
-                schema.columnNames(),
+                schema.vectorColumns(),
                 schema.normalized(),
                 versions,
                 getGeneration(name),
@@ -292,7 +292,9 @@ public record Catalog(
                 dataset.input().files().isEmpty()
                         ? lastId + 1
                         : dataset.input().files().getFirst().firstBuildId(),
-                aliases.isEmpty() ? null : aliases);
+                schema.labelColumn(),
+                schema.attributeColumns(),
+                null);
     }
 
     /** Returns the generation of dataset {@code name}: the id of its first file, which continues after a deletion. */

@@ -18,6 +18,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(MemberCommands.ChangeReplicas.class),
     @JsonSubTypes.Type(OrphanReport.RecordOrphanReports.class),
     @JsonSubTypes.Type(ImportCommands.BeginImport.class),
+    @JsonSubTypes.Type(ImportCommands.DeclareImportSchema.class),
     @JsonSubTypes.Type(ImportCommands.AddChunks.class),
     @JsonSubTypes.Type(ImportCommands.DropChunks.class),
     @JsonSubTypes.Type(ImportCommands.CommitImport.class),

@@ -1,9 +1,12 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,19 @@ public record Dataset(
         return new Dataset(
                 name,
                 dimension,
-                new DatasetInput(List.of(), 0, tombstone.lastFileId(), List.of(), List.of()),
+                new DatasetInput(List.of(), 0, tombstone.lastFileId(), List.of(), List.of(), null),
                 DEFAULT_RETAINED_VERSION_COUNT,
                 tombstone.lastVersionNumber(),
                 List.of(),
                 null);
+    }
+
+    /** Until an import declares a schema, it consists of the first column names that an earlier release has recorded. */
+    @JsonIgnore
+    public DatasetSchema getSchema() {
+        return Objects.requireNonNullElseGet(
+                input.declaredSchema(),
+                () -> RowSchema.selectSchema(input.schemas()).toDatasetSchema(dimension));
     }
 
     public Optional<Version> findLatestVersion() {

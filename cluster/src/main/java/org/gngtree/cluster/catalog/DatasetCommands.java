@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.Set;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,9 @@ public final class DatasetCommands {
                 if (!current.input().wasFileIdIssued(fileId, editor.getBase().computeNumberFloor())) {
                     throw new ApiException(ErrorCode.NOT_FOUND, "dataset '" + dataset + "' has no file " + fileId);
                 }
-                DatasetInput input = current.input().removeFile(fileId, editor.getNextId());
-                editor.putDataset(
-                        current.withInput(Boolean.TRUE.equals(recordsRemoval) ? input.recordRemoval(fileId) : input));
+                DatasetInput input = current.input().removeFiles(Set.of(fileId), editor.getNextId());
+                editor.putDataset(current.withInput(
+                        Boolean.TRUE.equals(recordsRemoval) ? input.recordRemovals(Set.of(fileId)) : input));
                 return 0;
             });
         }

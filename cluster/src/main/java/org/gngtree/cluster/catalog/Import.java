@@ -1,5 +1,8 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Locale;
@@ -7,7 +10,9 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.MatchedFile;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -16,6 +21,7 @@ import org.pcollections.TreePMap;
  *
  * @param abortReason why the leader has aborted the import; null if it has not
  * @param committedChunkCount null unless the import is committed, and up to catalog format 4
+ * @param matchedFiles null unless the import is committed, and up to catalog format 5
  */
 public record Import(
         long id,
@@ -28,7 +34,8 @@ public record Import(
         SortedMap<Integer, Part> labels,
         Options options,
         @Nullable String abortReason,
-        @Nullable Integer committedChunkCount) {
+        @Nullable Integer committedChunkCount,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<MatchedFile> matchedFiles) {
 
     /** Catalog format 2 has no options. */
     public Import {
@@ -48,7 +55,28 @@ public record Import(
                 TreePMap.empty(),
                 options,
                 null,
+                null,
                 null);
+    }
+
+    /** Returns the columns that the open import supplies. */
+    @JsonIgnore
+    public DatasetSchema getSchema() {
+        return Objects.requireNonNullElseGet(
+                options.declaredSchema(), () -> options.schema().toDatasetSchema(dimension));
+    }
+
+    /** Returns the schema that the commit would give the dataset in {@code catalog}, or throws if it would be refused. */
+    public DatasetSchema computeDatasetSchema(Catalog catalog) {
+        Dataset target = catalog.datasets().get(dataset);
+        return target == null ? getSchema() : target.getSchema().mergeWith(getSchema(), dataset);
+    }
+
+    Import withSchema(DatasetSchema schema) {
+        Options newOptions =
+                new Options(options.expectedRowCount(), options.resumable(), schema, options.workerReaderVersion());
+        return new Import(
+                id, dataset, dimension, maxChunkRowCount, files, state, chunks, labels, newOptions, null, null, null);
     }
 
     /** Throws if the import is committed or aborted. */
@@ -86,77 +114,103 @@ public record Import(
 
     private Import withParts(SortedMap<Integer, Part> newChunks, SortedMap<Integer, Part> newLabels) {
         return new Import(
-                id, dataset, dimension, maxChunkRowCount, files, state, newChunks, newLabels, options, null, null);
+                id,
+                dataset,
+                dimension,
+                maxChunkRowCount,
+                files,
+                state,
+                newChunks,
+                newLabels,
+                options,
+                null,
+                null,
+                null);
     }
 
-    Import closeAs(State finalState, @Nullable String reason) {
-        return closeAs(finalState, reason, committedChunkCount);
+    Import closeAsAborted(@Nullable String reason) {
+        return closeAs(State.ABORTED, reason, null, null);
     }
 
-    Import closeAs(State finalState, @Nullable String reason, @Nullable Integer chunkCount) {
-        // ImportedFiles needs allowsDuplicates until the acknowledgement.
-        SourceFiles keptFiles = finalState == State.COMMITTED && chunkCount != null
-                ? new SourceFiles(TreePMap.empty(), files.allowsDuplicates())
-                : SourceFiles.NONE;
+    Import closeAsCommitted(@Nullable Integer chunkCount, @Nullable List<MatchedFile> matches) {
+        return closeAs(State.COMMITTED, null, chunkCount, matches);
+    }
+
+    private Import closeAs(
+            State finalState,
+            @Nullable String reason,
+            @Nullable Integer chunkCount,
+            @Nullable List<MatchedFile> matches) {
         return new Import(
                 id,
                 dataset,
                 dimension,
                 maxChunkRowCount,
-                keptFiles,
+                SourceFiles.NONE,
                 finalState,
                 TreePMap.empty(),
                 TreePMap.empty(),
-                Options.createClosed(options.readerVersion()),
+                Options.DEFAULT,
                 reason,
-                chunkCount);
+                chunkCount,
+                matches);
     }
 
     /**
      * The fields of the same names in {@link org.gngtree.api.ImportRequest}, and the schema of the rows.
      *
+     * @param schema used up to catalog format 5, like {@code readerVersion}
      * @param workerReaderVersion the version of the workers' file readers when the import was opened; null once it is
      *     closed, and up to catalog format 4
+     * @param declaredSchema null once the import is closed, and up to catalog format 5
      */
+    @JsonIgnoreProperties("titleWords")
     public record Options(
             long expectedRowCount,
             boolean resumable,
             RowSchema schema,
             @Nullable Integer readerVersion,
             @Nullable Integer workerReaderVersion,
+            @Nullable DatasetSchema declaredSchema) {
+        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE, null, null, null);
 
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            List<List<String>> titleWords) {
-        public static final Options DEFAULT = createClosed(null);
-
-        private static Options createClosed(@Nullable Integer readerVersion) {
-            return new Options(0, true, RowSchema.NONE, readerVersion, null, null);
+        public Options(
+                long expectedRowCount,
+                boolean resumable,
+                DatasetSchema declaredSchema,
+                @Nullable Integer workerReaderVersion) {
+            this(expectedRowCount, resumable, RowSchema.NONE, null, workerReaderVersion, declaredSchema);
         }
     }
 
-    /** The stored rows, or the stored labels, of chunk {@code index}. Only rows carry a {@code fileName}. */
+    /** The catalog's record of a {@link StoredChunk}. */
     public record Part(
             int index,
             String blobName,
             int rowCount,
-            @Nullable String fileName) {}
+            @Nullable String fileName,
 
-    /** The fingerprints of the files by name, and whether the dataset may hold such a file already. */
-    public record SourceFiles(SortedMap<String, String> fingerprints, boolean allowsDuplicates) {
-        public static final SourceFiles NONE = new SourceFiles(TreePMap.empty(), false);
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String digest) {}
+
+    /** The fingerprints of the files by name, and the options of {@link FileAdmission}. The last two are null up to catalog format 5. */
+    public record SourceFiles(
+            SortedMap<String, String> fingerprints,
+            boolean allowsDuplicates,
+            @Nullable Boolean replacesFiles,
+            @Nullable Boolean skipsRemoved) {
+        public static final SourceFiles NONE = new SourceFiles(TreePMap.empty(), false, false, false);
     }
 
     /** The life cycle of an import. */
     public enum State {
         OPEN,
+        @JsonAlias("ACKNOWLEDGED") // Catalog formats 3 to 5 distinguish the two.
         COMMITTED,
-        /** Committed, and the client has reported that to its user. */
-        ACKNOWLEDGED,
         ABORTED;
 
-        /** Returns whether the rows were appended. */
         public boolean isCommitted() {
-            return this == COMMITTED || this == ACKNOWLEDGED;
+            return this == COMMITTED;
         }
     }
 }

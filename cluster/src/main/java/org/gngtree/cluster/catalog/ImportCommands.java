@@ -1,6 +1,5 @@
 package org.gngtree.cluster.catalog;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,26 +10,13 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that move an import through its life cycle. */
 public final class ImportCommands {
     private ImportCommands() {}
-
-    private static void checkAppend(Catalog catalog, String name, int dimension, RowSchema schema) {
-        Dataset dataset = catalog.datasets().get(name);
-        if (dataset == null) {
-            return;
-        }
-        if (dataset.dimension() != dimension) {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "the rows have dimension " + dimension + ", but dataset '" + name + "' has dimension "
-                            + dataset.dimension());
-        }
-        dataset.input().checkSchema(name, schema);
-    }
 
     private static void checkLabels(Import openImport) {
         if (openImport.labels().isEmpty()) {
@@ -66,10 +52,7 @@ public final class ImportCommands {
         return part == null ? 0 : part.rowCount();
     }
 
-    /**
-     * Opens an import and returns its id. {@code parameters} describes the request that {@code key} stands for. Aborts
-     * the open imports that it may repeat if they have another reader version, because their chunks may hold other rows.
-     */
+    /** Opens an import and returns its id. {@code parameters} describes the request that {@code key} stands for. */
     public record BeginImport(
             String key,
             String parameters,
@@ -91,7 +74,14 @@ public final class ImportCommands {
                 int dimension,
                 int maxChunkRowCount,
                 Import.SourceFiles files) {
-            this(key, parameters, dataset, dimension, maxChunkRowCount, files, Import.Options.DEFAULT);
+            this(
+                    key,
+                    parameters,
+                    dataset,
+                    dimension,
+                    maxChunkRowCount,
+                    files,
+                    new Import.Options(0, true, DatasetSchema.createUnnamed(dimension), null));
         }
 
         /** Returns the import that an earlier command with this key has opened. */
@@ -110,28 +100,33 @@ public final class ImportCommands {
 
         @Override
         public long applyTo(CatalogEditor editor) {
+            boolean isLegacy = options.declaredSchema() == null;
             long importId = editor.applyOnce(qualifyKey(), parameters, () -> {
-                checkAppend(editor.getBase(), dataset, dimension, options.schema());
-                long id = editor.allocateId();
-                editor.putImport(createImport(id));
-                return id;
-            });
-            for (Import earlier : editor.getBase().imports().values()) {
-                if (earlier.state() == Import.State.OPEN
-                        && !Objects.equals(earlier.options().readerVersion(), options.readerVersion())
-                        && (earlier.id() == importId || sharesFile(earlier))) {
-                    new AbortImport(earlier.id(), "it was repeated with another reader_version, as by another release")
-                            .applyTo(editor);
+                Import opened = createImport(editor.allocateId());
+                if (isLegacy) {
+                    LegacyImportRules.checkSchema(editor.getBase(), opened);
+                } else {
+                    opened.computeDatasetSchema(editor.getBase());
                 }
+                editor.putImport(opened);
+                return opened.id();
+            });
+            if (isLegacy) {
+                LegacyImportRules.abortEarlierImports(editor, createImport(importId));
             }
             return importId;
         }
+    }
 
-        private boolean sharesFile(Import other) {
-            return other.dataset().equals(dataset)
-                    && !Collections.disjoint(
-                            Set.copyOf(files.fingerprints().values()),
-                            other.files().fingerprints().values());
+    /** Adds the column names with which the workers read an open import's files to its schema. */
+    public record DeclareImportSchema(long importId, DatasetSchema schema) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Import openImport = editor.getBase().requireOpenImport(importId);
+            Import declared = openImport.withSchema(openImport.getSchema().mergeWith(schema, openImport.dataset()));
+            declared.computeDatasetSchema(editor.getBase());
+            editor.putImport(declared);
+            return 0;
         }
     }
 
@@ -141,13 +136,15 @@ public final class ImportCommands {
         public long applyTo(CatalogEditor editor) {
             Import openImport = editor.getBase().requireOpenImport(importId);
             for (StoredChunk chunk : chunks) {
-                Import.Part part =
-                        new Import.Part(chunk.index(), chunk.blob().name(), chunk.rowCount(), chunk.fileName());
+                Import.Part part = new Import.Part(
+                        chunk.index(), chunk.blob().name(), chunk.rowCount(), chunk.fileName(), chunk.digest());
                 Import.Part previous = openImport.selectParts(part.blobName()).get(part.index());
                 if (previous == null) {
                     openImport = openImport.withPart(part);
                     editor.putBlob(chunk.blob());
-                } else if (!previous.equals(part)) {
+                } else if (!previous.blobName().equals(part.blobName())
+                        || previous.rowCount() != part.rowCount()
+                        || !Objects.equals(previous.fileName(), part.fileName())) {
                     throw new ApiException(
                             ErrorCode.CONFLICT,
                             "chunk " + chunk.index() + " of import " + importId + " is already stored with other "
@@ -195,22 +192,20 @@ public final class ImportCommands {
      * @param checksFileNames null up to catalog format 3, which appends a changed file beside its earlier rows
      * @param checksChunks null up to catalog format 4, which appends a chunk without replicas, and accepts a repetition
      *     with another {@code chunkCount}
-     * @param lastFileId if not null, the dataset must list no later file that can conflict with the import
+     * @param lastFileId used in catalog format 5 only
+     * @param admitsFiles whether the schema and {@link FileAdmission} decide; null up to catalog format 5, where
+     *     {@link LegacyImportRules} do
      */
     public record CommitImport(
             long importId,
             int chunkCount,
             @Nullable Boolean checksFileNames,
             @Nullable Boolean checksChunks,
-            @Nullable Long lastFileId)
+            @Nullable Long lastFileId,
+            @Nullable Boolean admitsFiles)
             implements Command {
-        public CommitImport(
-                long importId, int chunkCount, @Nullable Boolean checksFileNames, @Nullable Boolean checksChunks) {
-            this(importId, chunkCount, checksFileNames, checksChunks, null);
-        }
-
         public CommitImport(long importId, int chunkCount) {
-            this(importId, chunkCount, true, true);
+            this(importId, chunkCount, true, true, null, true);
         }
 
         @Override
@@ -241,29 +236,27 @@ public final class ImportCommands {
                 checkReplicas(catalog, openImport);
             }
             String name = openImport.dataset();
-            checkAppend(
-                    catalog, name, openImport.dimension(), openImport.options().schema());
             Dataset dataset = Objects.requireNonNullElseGet(
                     catalog.datasets().get(name), () -> editor.createDataset(name, openImport.dimension()));
-            dataset.input().checkDuplicates(openImport, Boolean.TRUE.equals(checksFileNames));
-            if (lastFileId != null) {
-                dataset.input().checkLaterFiles(openImport, lastFileId);
+            if (admitsFiles == null) {
+                LegacyImportRules.checkSchema(catalog, openImport);
+                editor.putDataset(dataset.withInput(
+                        LegacyImportRules.appendImport(dataset.input(), openImport, this, editor.getNextId())));
+                editor.putImport(openImport.closeAsCommitted(isChecked ? chunkCount : null, null));
+                return 0;
             }
-            editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
-            editor.putImport(openImport.closeAs(Import.State.COMMITTED, null, isChecked ? chunkCount : null));
+            DatasetSchema schema = openImport.computeDatasetSchema(catalog);
+            FileAdmission admission = new FileAdmission(dataset.input(), openImport);
+            editor.putDataset(dataset.withInput(admission.applyTo(editor).withSchemas(List.of(), schema)));
+            editor.putImport(openImport.closeAsCommitted(chunkCount, admission.getMatchedFiles()));
             return 0;
         }
     }
 
-    /** Records that the client of a committed import has reported the commit to its user. */
-    public record AcknowledgeImport(long importId) implements Command {
+    /** Occurs in the logs of catalog formats 3 to 5, and has no effect. */
+    record AcknowledgeImport(long importId) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
-            Import committedImport = editor.getBase().requireImport(importId);
-            if (!committedImport.state().isCommitted()) {
-                throw new ApiException(ErrorCode.CONFLICT, "import " + importId + " is not committed");
-            }
-            editor.putImport(committedImport.closeAs(Import.State.ACKNOWLEDGED, null));
             return 0;
         }
     }
@@ -280,7 +273,7 @@ public final class ImportCommands {
                 Import openImport = editor.getBase().requireOpenImport(importId);
                 openImport.chunks().values().forEach(chunk -> editor.removeBlob(chunk.blobName()));
                 openImport.labels().values().forEach(labels -> editor.removeBlob(labels.blobName()));
-                editor.putImport(openImport.closeAs(Import.State.ABORTED, reason));
+                editor.putImport(openImport.closeAsAborted(reason));
             }
             return 0;
         }

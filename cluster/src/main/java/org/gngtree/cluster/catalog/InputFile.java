@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.gngtree.api.FileIdentity;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint identifies the contents, so that a repeated import can be recognized
  * @param firstBuildId the lowest id of a build that reads the file
  * @param endBuildId the lowest id of a build that no longer reads it, or null until the file is removed
- * @param titleWords those of the import request, if the dataset had no rows before this file; null once it is removed
+ * @param vectorDigest see {@link FileIdentity}, also for {@code columnDigest}
  */
+@JsonIgnoreProperties("titleWords")
 public record InputFile(
         long id,
         String name,
@@ -24,17 +26,14 @@ public record InputFile(
         List<Chunk> chunks,
         long firstBuildId,
         @Nullable Long endBuildId,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<String>> titleWords) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String vectorDigest,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String columnDigest) {
     boolean isInputOf(long buildId) {
         return firstBuildId <= buildId && (endBuildId == null || buildId < endBuildId);
     }
 
     boolean hasLabels() {
         return chunks.getFirst().labelBlobName() != null;
-    }
-
-    long findImportId() {
-        return BlobNames.getOwnerId(chunks.getFirst().blobName());
     }
 
     long countRows() {
@@ -50,12 +49,16 @@ public record InputFile(
                                 ? null
                                 : Long.toHexString(BlobNames.getContentHash(chunk.labelBlobName()))))
                 .toList();
-        return new FileIdentity(id, name, endBuildId != null, fingerprint, checksums);
+        return new FileIdentity(id, name, endBuildId != null, fingerprint, checksums, vectorDigest, columnDigest);
+    }
+
+    InputFile withEndBuildId(long buildId) {
+        return new InputFile(id, name, fingerprint, chunks, firstBuildId, buildId, vectorDigest, columnDigest);
     }
 
     /** Returns what the dataset keeps of a removed file. */
     FileIdentity toRemovalRecord() {
-        return new FileIdentity(id, name, true, fingerprint, toIdentity().chunks());
+        return new FileIdentity(id, name, true, fingerprint, toIdentity().chunks(), vectorDigest, columnDigest);
     }
 
     /** Returns the public view of this file. */

@@ -1,34 +1,25 @@
 package org.gngtree.cluster.catalog;
 
-import java.util.Arrays;
 import java.util.List;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
-import org.gngtree.formats.ColumnOrder;
+import java.util.Set;
+import org.gngtree.api.DatasetSchema;
 
-/** The meaning of imported values: the names of the axes, if known, and whether the rows were scaled to length 1. */
+/** What catalog formats 3 to 5 record about the columns of an import. */
 public record RowSchema(List<String> columnNames, boolean normalized) {
     public static final RowSchema NONE = new RowSchema(List.of(), false);
 
-    /** Throws unless rows with {@code appended} are comparable to the rows of {@code dataset} that have this schema. */
-    void checkAppend(String dataset, RowSchema appended) {
-        if (normalized != appended.normalized) {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "the rows of dataset '%s' are %s; import %s --normalize (normalized: %s), or into a new dataset"
-                            .formatted(
-                                    dataset,
-                                    normalized ? "normalized" : "not normalized",
-                                    normalized ? "with" : "without",
-                                    normalized));
-        }
-        if (ColumnOrder.compareNames(appended.columnNames, columnNames) == ColumnOrder.PERMUTED) {
-            int axis = Arrays.mismatch(columnNames.toArray(), appended.columnNames.toArray());
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "axis " + axis + " is '" + appended.columnNames.get(axis) + "' in the import, but '"
-                            + columnNames.get(axis) + "' in dataset '" + dataset
-                            + "'; reorder the columns, for example with --vector-column");
-        }
+    /** Returns the first of a dataset's {@code schemas} that has names. All have the same normalization. */
+    static RowSchema selectSchema(List<RowSchema> schemas) {
+        return schemas.stream()
+                .filter(schema -> !schema.columnNames.isEmpty())
+                .findFirst()
+                .orElse(schemas.isEmpty() ? NONE : schemas.getFirst());
+    }
+
+    /** Omits the names if one is repeated or blank, as in the first line of a two-line header, because no file could match them. */
+    DatasetSchema toDatasetSchema(int dimension) {
+        boolean areNamesUsable = Set.copyOf(columnNames).size() == columnNames.size()
+                && columnNames.stream().noneMatch(String::isBlank);
+        return new DatasetSchema(dimension, areNamesUsable ? columnNames : List.of(), null, List.of(), normalized);
     }
 }

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.SequenceDigest;
 import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -55,6 +56,14 @@ final class ChunkWriter {
                 }));
             }
         });
+    }
+
+    /** Returns the {@link SequenceDigest} of the {@code values} of {@code target}. */
+    String digestRows(Target target, float[] values) {
+        return node.scheduler()
+                .runWork(
+                        Scheduler.WorkClass.BACKGROUND,
+                        () -> SequenceDigest.digestVectors(values, values.length / target.rowCount()));
     }
 
     /** Identifies a chunk of an import that is open at catalog revision {@code revision}. */

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkLabels;
@@ -18,9 +19,9 @@ import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
-import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.SequenceDigest;
 import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.column.ColumnEncoder;
 import org.gngtree.cluster.column.ColumnFileStore;
@@ -93,14 +94,15 @@ public final class FileLoader {
         Catalog catalog = node.catalogClient().requireCatalog(candidate -> candidate.requireImport(importId));
         Import openImport = catalog.requireOpenImport(importId);
         checkFiles(openImport, request);
-        boolean isNormalized = openImport.options().schema().normalized();
+        boolean isNormalized = openImport.getSchema().normalized();
         if (isNormalized != Boolean.TRUE.equals(request.normalize())) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,
                     "normalize must be " + isNormalized + ", because import " + importId
                             + " was opened with normalized: " + isNormalized);
         }
-        ReadOptions options = createReadOptions(request, findColumnOrder(catalog, openImport));
+        ReadOptions options = createReadOptions(
+                request, openImport.computeDatasetSchema(catalog).vectorColumns());
         List<Task> tasks = createTasks(clientRequest, catalog.revision(), openImport, request, options);
         Map<Integer, WorkerLossLimit> limits = new ConcurrentHashMap<>();
         Function<Integer, WorkerLossLimit> createLimit =
@@ -155,9 +157,8 @@ public final class FileLoader {
             List<Integer> missingIndexes =
                     chunks.listMissingIndexes(openImport.chunks().keySet());
             LoadRequest.SourceFile orderSource = hasRandomAccess(file) || file.equals(firstTable) ? null : firstTable;
-            int taskSize = hasRandomAccess(file) ? 1 : missingIndexes.size();
-            for (int offset = 0; offset < missingIndexes.size(); offset += taskSize) {
-                List<Integer> indexes = missingIndexes.subList(offset, offset + taskSize);
+            checkStoredChunks(openImport, file, chunks);
+            for (List<Integer> indexes : groupIndexes(file, chunks, missingIndexes)) {
                 tasks.add(new Task(
                         clientRequest,
                         revision,
@@ -171,6 +172,35 @@ public final class FileLoader {
             }
         }
         return tasks;
+    }
+
+    /** Returns the chunk indexes of each task of {@code file}. A task without indexes only verifies the row count. */
+    private static List<List<Integer>> groupIndexes(
+            LoadRequest.SourceFile file, FileChunks chunks, List<Integer> missingIndexes) {
+        // The task that stored a short last chunk has verified the count, whereas further rows can follow a full one.
+        boolean needsVerification =
+                file.rowCount() % chunks.chunkRowCount() == 0 && !missingIndexes.contains(chunks.getEndIndex() - 1);
+        List<List<Integer>> groups = new ArrayList<>(needsVerification ? List.of(List.of()) : List.of());
+        missingIndexes.stream()
+                .gather(Gatherers.windowFixed(hasRandomAccess(file) ? 1 : Math.max(1, missingIndexes.size())))
+                .forEach(groups::add);
+        return groups;
+    }
+
+    /** Refuses a repeated load that cuts the files differently, since it would keep the chunks of the earlier one. */
+    private static void checkStoredChunks(Import openImport, LoadRequest.SourceFile file, FileChunks chunks) {
+        for (int index = chunks.firstIndex(); index < chunks.getEndIndex(); index++) {
+            Import.Part stored = openImport.chunks().get(index);
+            if (stored != null
+                    && (stored.rowCount() != chunks.getRowCount(index)
+                            || !file.name().equals(stored.fileName()))) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "chunk " + index + " of import " + openImport.id()
+                                + " is already stored for another name or row_count than that of " + file.name()
+                                + "; abort the import");
+            }
+        }
     }
 
     private static boolean hasRandomAccess(LoadRequest.SourceFile file) {
@@ -194,8 +224,8 @@ public final class FileLoader {
 
     private static ReadOptions createReadOptions(LoadRequest request, List<String> defaultColumnOrder) {
         return new ReadOptions(
-                validateNames("vector_columns", request.vectorColumns()),
-                validateNames("ignored_columns", request.ignoredColumns()),
+                ImportLimits.validateList("vector_columns", request.vectorColumns()),
+                ImportLimits.validateList("ignored_columns", request.ignoredColumns()),
                 request.labelColumn(),
                 request.header(),
                 request.decimalComma(),
@@ -203,24 +233,8 @@ public final class FileLoader {
                 request.normalize(),
                 Boolean.TRUE.equals(request.allowRounding()),
                 /* allowsIntegerColumns= */ false,
-                validateNames("column_order", Objects.requireNonNullElse(request.columnOrder(), defaultColumnOrder)));
-    }
-
-    private static List<String> validateNames(String field, @Nullable List<String> names) {
-        return names == null
-                ? List.of()
-                : names.stream()
-                        .map(name -> Arguments.checkPresent("each of " + field, name))
-                        .toList();
-    }
-
-    /** Returns the column names of the import or, if it has none, those of its dataset. */
-    private static List<String> findColumnOrder(Catalog catalog, Import openImport) {
-        List<String> names = openImport.options().schema().columnNames();
-        Dataset dataset = catalog.datasets().get(openImport.dataset());
-        return names.isEmpty() && dataset != null
-                ? dataset.input().selectSchema().columnNames()
-                : names;
+                ImportLimits.validateList(
+                        "column_order", Objects.requireNonNullElse(request.columnOrder(), defaultColumnOrder)));
     }
 
     private boolean runTask(Task task) {
@@ -234,6 +248,18 @@ public final class FileLoader {
         long decoderBytes = estimateDecoderBytes(input, task.options(), limit);
         VectorFile vectorFile =
                 new VectorFile(input, resolveOptions(task, limit), dimension, file.rowCount(), List.of());
+        if (task.chunkIndexes().isEmpty()) {
+            try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes)) {
+                long rowCount = sources.runRead(() ->
+                        VectorFile.inspectFile(input, vectorFile.options()).rowCount());
+                if (rowCount != file.rowCount()) {
+                    throw new ApiException(
+                            ErrorCode.INVALID_REQUEST,
+                            file.location() + ": has " + rowCount + " rows, but row_count is " + file.rowCount());
+                }
+                return true;
+            }
+        }
         try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
                 VectorFile.RowCursor cursor = sources.runRead(() -> vectorFile.openCursor(limit))) {
             for (int index : task.chunkIndexes()) {
@@ -314,12 +340,17 @@ public final class FileLoader {
                 encoder.addLabels(chunk.labels());
                 return ColumnUpload.encodeFile(task.importId(), index, encoder.buildColumns());
             });
-            stored.add(columnStore.storeColumns(task.revision(), upload));
+            stored.add(columnStore
+                    .storeColumns(task.revision(), upload)
+                    .withDigest(node.scheduler()
+                            .runWork(
+                                    Scheduler.WorkClass.BACKGROUND, () -> SequenceDigest.digestTexts(chunk.labels()))));
         }
         ChunkWriter.Target target = new ChunkWriter.Target(task.revision(), task.importId(), index, rowCount);
         stored.add(chunkWriter
                 .storeChunk(target, chunk::values)
-                .withFileName(task.file().name()));
+                .withFileName(task.file().name())
+                .withDigest(chunkWriter.digestRows(target, chunk.values())));
         node.catalogClient()
                 .submitCommand(task.clientRequest().wrapCommand(new ImportCommands.AddChunks(task.importId(), stored)));
     }

@@ -1,8 +1,10 @@
 package org.gngtree.cluster.ingest;
 
+import java.util.List;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.RequestMemory;
+import org.jspecify.annotations.Nullable;
 
 /** The limits that apply to every way of importing rows. */
 final class ImportLimits {
@@ -28,5 +30,14 @@ final class ImportLimits {
                 Arguments.checkPresent("name", name).length(),
                 1,
                 ImportedFile.MAX_NAME_LENGTH);
+    }
+
+    /** Returns the {@code elements} of the optional request field {@code field}, none of which may be null. */
+    static <T> List<T> validateList(String field, @Nullable List<T> elements) {
+        return elements == null
+                ? List.of()
+                : elements.stream()
+                        .map(element -> Arguments.checkPresent("each of " + field, element))
+                        .toList();
     }
 }

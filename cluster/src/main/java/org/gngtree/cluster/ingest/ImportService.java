@@ -1,5 +1,7 @@
 package org.gngtree.cluster.ingest;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -7,6 +9,8 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
@@ -14,19 +18,15 @@ import org.gngtree.api.ImportSession;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
-import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
-import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Refusal;
-import org.gngtree.cluster.catalog.RowSchema;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.data.RowBlock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Opens and commits imports. In between, {@link UploadService}, {@link FileLoader} or {@link DatasetGenerator} stores
@@ -40,12 +40,12 @@ public final class ImportService {
     private static final int MAX_LABELLED_ROW_COUNT = 32_000;
 
     private static final int MAX_FINGERPRINT_LENGTH = 128;
-    private static final int MAX_COLUMN_NAME_LENGTH = 1024;
+
     /** Leaves a margin below the largest entry of the replicated log. */
     private static final int MAX_COMPRESSED_REQUEST_BYTES = 3 << 20;
 
     /** Raise this when a release's workers read any file differently, so that it commits no chunk of earlier ones. */
-    private static final int WORKER_READER_VERSION = 1;
+    private static final int WORKER_READER_VERSION = 2;
 
     private final NodeContext node;
     private final CatalogClient catalogClient;
@@ -68,27 +68,12 @@ public final class ImportService {
                     "the file names and fingerprints take " + compressedBytes + " bytes when compressed; the limit is "
                             + MAX_COMPRESSED_REQUEST_BYTES + ", so import fewer files at a time");
         }
-        RowSchema schema = command.options().schema();
-        Import opened = openImport(
-                ClientRequest.create(
-                        requestId,
-                        "import",
-                        dataset,
-                        request.dimension(),
-                        request.expectedRowCount(),
-                        Boolean.TRUE.equals(request.labelled()),
-                        // The names depend on the targets of symbolic links, which a repetition may see differently.
-                        command.files().fingerprints().values().stream()
-                                .sorted()
-                                .toList(),
-                        command.files().allowsDuplicates(),
-                        schema.columnNames(),
-                        schema.normalized(),
-                        command.options().resumable()),
-                command);
-        opened = abortIfReadersChanged(opened);
+        Import opened = abortIfReadersChanged(openImport(
+                ClientRequest.create(requestId, listParameters(request, command).toArray()), command));
         // A key of catalog format 4 or older has no digest of these parameters.
-        if (opened.state() == Import.State.OPEN && !opened.options().schema().equals(schema)) {
+        if (opened.state() == Import.State.OPEN
+                && opened.options().declaredSchema() == null
+                && !opened.getSchema().equals(request.getSchema())) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     "the idempotency key was already used with other values of column_names or normalized");
@@ -100,18 +85,38 @@ public final class ImportService {
                     "the idempotency key was already used with other file names in fingerprints, as after a symbolic link has"
                             + " changed; run 'gngtree import abort " + opened.id() + "' to start over");
         }
-        List<ImportSession.UnacknowledgedImport> unacknowledgedImports = listUnacknowledgedImports(opened);
-        if (request.readerVersion() == null) {
-            refusePossibleRepetition(opened, unacknowledgedImports);
-        }
         return new ImportSession(
                 opened.id(),
                 opened.maxChunkRowCount(),
                 opened.state() == Import.State.OPEN,
-                opened.state() == Import.State.COMMITTED,
                 List.copyOf(opened.chunks().keySet()),
-                listChunkEndpoints(opened.id()),
-                unacknowledgedImports);
+                listChunkEndpoints(opened.id()));
+    }
+
+    /** Returns the values of the parameter digest. The fields since release 0.5.0 count only if they are set, so that earlier keys stay valid. */
+    private static List<Object> listParameters(ImportRequest request, ImportCommands.BeginImport command) {
+        DatasetSchema schema = request.getSchema();
+        Import.SourceFiles files = command.files();
+        List<Object> parameters = new ArrayList<>(List.of(
+                "import",
+                command.dataset(),
+                request.dimension(),
+                request.expectedRowCount(),
+                Boolean.TRUE.equals(request.labelled()),
+                // The names depend on the targets of symbolic links, which a repetition may see differently.
+                files.fingerprints().values().stream().sorted().toList(),
+                files.allowsDuplicates(),
+                schema.vectorColumns(),
+                schema.normalized(),
+                command.options().resumable()));
+        if (schema.labelColumn() != null
+                || !schema.attributeColumns().isEmpty()
+                || Boolean.TRUE.equals(files.replacesFiles())
+                || !Objects.equals(files.skipsRemoved(), !files.fingerprints().isEmpty())) {
+            parameters.add(Arrays.asList(
+                    schema.labelColumn(), schema.attributeColumns(), files.replacesFiles(), files.skipsRemoved()));
+        }
+        return parameters;
     }
 
     /**
@@ -133,41 +138,6 @@ public final class ImportService {
         return catalogClient.getCatalog().requireImport(stored.id());
     }
 
-    /** A client without a reader version may ignore {@code earlierImports}, and would append their files again. */
-    private void refusePossibleRepetition(Import opened, List<ImportSession.UnacknowledgedImport> earlierImports) {
-        for (ImportSession.UnacknowledgedImport earlier : earlierImports) {
-            if (earlier.readerVersion() != null) {
-                String reason =
-                        "a running command or an interrupted command has already committed one of its files as import "
-                                + earlier.id();
-                catalogClient.submitCommand(new ImportCommands.AbortImport(opened.id(), reason));
-                throw new ApiException(
-                        ErrorCode.CONFLICT,
-                        "import " + opened.id() + " has no reader_version, and " + reason
-                                + "; repeat that command with the cluster's release");
-            }
-        }
-    }
-
-    /** A closed import has no fingerprints, so its list is empty. */
-    private List<ImportSession.UnacknowledgedImport> listUnacknowledgedImports(Import opened) {
-        Catalog catalog = catalogClient.getCatalog();
-        Dataset dataset = catalog.datasets().get(opened.dataset());
-        if (dataset == null || opened.files().fingerprints().isEmpty()) {
-            return List.of();
-        }
-        return dataset.input().findImports(opened.files().fingerprints().values()).entrySet().stream()
-                .filter(entry -> {
-                    Import earlier = catalog.imports().get(entry.getKey());
-                    return earlier != null && earlier.id() != opened.id() && earlier.state() == Import.State.COMMITTED;
-                })
-                .map(entry -> new ImportSession.UnacknowledgedImport(
-                        entry.getKey(),
-                        entry.getValue().stream().map(InputFile::toStatus).toList(),
-                        catalog.requireImport(entry.getKey()).options().readerVersion()))
-                .toList();
-    }
-
     /** Returns the open imports. The read barrier keeps a deposed leader from answering. */
     public List<OpenImport> listImports() {
         catalogClient.readLatest();
@@ -175,7 +145,7 @@ public final class ImportService {
     }
 
     /** Commits an import and returns its dataset. If chunks are lost, it drops them from the import and is refused. */
-    public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount, @Nullable Long lastFileId) {
+    public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount) {
         int lostFileCount = runRecordingRefusal(request, () -> {
             int droppedFileCount = checker.dropLostChunks(importId);
             // The check has read the latest catalog.
@@ -183,8 +153,7 @@ public final class ImportService {
             return droppedFileCount;
         });
         try {
-            catalogClient.submitCommand(
-                    request.wrapCommand(new ImportCommands.CommitImport(importId, chunkCount, true, true, lastFileId)));
+            catalogClient.submitCommand(request.wrapCommand(new ImportCommands.CommitImport(importId, chunkCount)));
         } catch (ApiException error) {
             if (lostFileCount == 0 || error.getCode() != ErrorCode.CONFLICT) {
                 throw error;
@@ -195,7 +164,9 @@ public final class ImportService {
                             + " sent again: " + error.getMessage(),
                     error);
         }
-        return describeDataset(importId);
+        return describeDataset(importId)
+                .withMatchedFiles(
+                        catalogClient.getCatalog().requireImport(importId).matchedFiles());
     }
 
     /** Runs {@code action}, which can refuse {@code request} without a command, and records such a refusal. */
@@ -272,34 +243,17 @@ public final class ImportService {
     }
 
     private static Import.Options validateOptions(ImportRequest request) {
-        List<String> columnNames = Objects.requireNonNullElse(request.columnNames(), List.of());
-        Arguments.checkRange("the number of column_names", columnNames.size(), 0, request.dimension());
-        columnNames.forEach(name -> Arguments.checkRange(
-                "the length of a column name",
-                Arguments.checkPresent("each of column_names", name).length(),
-                0,
-                MAX_COLUMN_NAME_LENGTH));
-        checkTitleWords(Objects.requireNonNullElse(request.titleWords(), List.of()));
+        ImportLimits.validateList("column_names", request.columnNames());
+        for (AttributeDefinition column : ImportLimits.validateList("attribute_columns", request.attributeColumns())) {
+            Arguments.checkPresent("the name of each of attribute_columns", column.name());
+            Arguments.checkPresent("the type of each of attribute_columns", column.type());
+        }
+        request.getSchema().checkNames();
         return new Import.Options(
                 request.expectedRowCount(),
                 !Boolean.FALSE.equals(request.resumable()),
-                new RowSchema(columnNames, Boolean.TRUE.equals(request.normalized())),
-                request.readerVersion(),
-                WORKER_READER_VERSION,
-                request.titleWords());
-    }
-
-    private static void checkTitleWords(List<List<String>> titles) {
-        Arguments.checkRange("the number of title_words", titles.size(), 0, ImportRequest.MAX_TITLE_COUNT);
-        for (List<String> words : titles) {
-            Arguments.checkPresent("each of title_words", words)
-                    .forEach(word -> Arguments.checkPresent("each word of title_words", word));
-            Arguments.checkRange(
-                    "the length of each of title_words",
-                    String.join(" ", words).length(),
-                    0,
-                    ImportRequest.MAX_TITLE_LENGTH);
-        }
+                request.getSchema(),
+                WORKER_READER_VERSION);
     }
 
     private static Import.SourceFiles validateFiles(ImportRequest request) {
@@ -313,6 +267,10 @@ public final class ImportService {
                     1,
                     MAX_FINGERPRINT_LENGTH);
         });
-        return new Import.SourceFiles(new TreeMap<>(fingerprints), Boolean.TRUE.equals(request.allowDuplicates()));
+        return new Import.SourceFiles(
+                new TreeMap<>(fingerprints),
+                Boolean.TRUE.equals(request.allowDuplicates()),
+                Boolean.TRUE.equals(request.replace()),
+                Objects.requireNonNullElse(request.skipRemoved(), !fingerprints.isEmpty()));
     }
 }

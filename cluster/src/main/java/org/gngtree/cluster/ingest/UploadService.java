@@ -14,6 +14,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.SequenceDigest;
 import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.column.ColumnEncoder;
 import org.gngtree.cluster.column.ColumnFileStore;
@@ -77,6 +78,8 @@ public final class UploadService {
         int rowCount =
                 node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> validateRows(openImport, chunkIndex, rows));
         ChunkWriter.Target target = new ChunkWriter.Target(catalog.revision(), importId, chunkIndex, rowCount);
+        boolean needsDigest =
+                fileName != null && openImport.files().fingerprints().containsKey(fileName);
         buffers.offerBytes(
                 rows,
                 handle -> storeOnWorker(
@@ -84,7 +87,7 @@ public final class UploadService {
                         importId,
                         chunkIndex,
                         worker -> node.peers()
-                                .callNode(worker, UPLOAD, new UploadRequest(target, handle))
+                                .callNode(worker, UPLOAD, new UploadRequest(target, handle, needsDigest))
                                 .withFileName(fileName)));
     }
 
@@ -100,13 +103,18 @@ public final class UploadService {
             encoder.addLabels(labels);
             return ColumnUpload.encodeFile(importId, chunkIndex, encoder.buildColumns());
         });
+        String digest = openImport.files().fingerprints().isEmpty()
+                ? null
+                : node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> SequenceDigest.digestTexts(labels));
         buffers.offerBytes(upload.contents(), handle -> {
             ColumnsRequest request = new ColumnsRequest(catalog.revision(), upload.name(), upload.rowCount(), handle);
             storeOnWorker(
                     clientRequest,
                     importId,
                     chunkIndex,
-                    worker -> node.peers().callNode(worker, UPLOAD_COLUMNS, request));
+                    worker -> node.peers()
+                            .callNode(worker, UPLOAD_COLUMNS, request)
+                            .withDigest(digest));
         });
     }
 
@@ -156,14 +164,16 @@ public final class UploadService {
 
     /** Replication reads the file, so the memory is released before it. */
     private StoredChunk storeChunk(UploadRequest request) {
-        return chunkWriter.replicateChunk(request.target(), writeChunk(request));
+        LocalChunk local = writeChunk(request);
+        return chunkWriter.replicateChunk(request.target(), local.file()).withDigest(local.digest());
     }
 
-    private Blob writeChunk(UploadRequest request) {
+    private LocalChunk writeChunk(UploadRequest request) {
         try (var _ = reserveMemory(request.rows().size())) {
             FloatBuffer values = FloatBuffer.allocate(request.rows().size() / Float.BYTES);
             buffers.pullBytes(request.rows(), piece -> values.put(piece.asFloatBuffer()));
-            return chunkWriter.writeLocalFile(request.target(), values::array);
+            String digest = request.needsDigest() ? chunkWriter.digestRows(request.target(), values.array()) : null;
+            return new LocalChunk(chunkWriter.writeLocalFile(request.target(), values::array), digest);
         }
     }
 
@@ -184,7 +194,9 @@ public final class UploadService {
                         MAX_MEMORY_WAIT);
     }
 
-    private record UploadRequest(ChunkWriter.Target target, UploadBuffers.Handle rows) {}
+    private record UploadRequest(ChunkWriter.Target target, UploadBuffers.Handle rows, boolean needsDigest) {}
 
     private record ColumnsRequest(long revision, String name, int rowCount, UploadBuffers.Handle contents) {}
+
+    private record LocalChunk(Blob file, @Nullable String digest) {}
 }

@@ -8,7 +8,7 @@ import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.DatasetCommands;
-import org.gngtree.cluster.catalog.ImportedFiles;
+import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.monitor.TreeBrowser;
@@ -87,7 +87,9 @@ final class NodeDatasetApi implements DatasetApi {
 
     @Override
     public List<ImportedFile> listFiles(String dataset) {
-        return ImportedFiles.listFiles(catalogClient.readLatest(), dataset);
+        return catalogClient.readLatest().requireDataset(dataset).input().files().stream()
+                .map(InputFile::toStatus)
+                .toList();
     }
 
     @Override

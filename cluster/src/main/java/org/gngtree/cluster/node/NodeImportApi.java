@@ -71,16 +71,9 @@ final class NodeImportApi implements ImportApi {
     }
 
     @Override
-    public DatasetStatus commitImport(long importId, int chunkCount, @Nullable Long lastFileId) {
+    public DatasetStatus commitImport(long importId, int chunkCount) {
         return ingest.imports()
-                .commitImport(
-                        writes.identifyImportStep("commit", importId, chunkCount), importId, chunkCount, lastFileId);
-    }
-
-    @Override
-    public void acknowledgeImport(long importId) {
-        catalogClient.submitCommand(writes.identifyImportStep("acknowledge", importId)
-                .wrapCommand(new ImportCommands.AcknowledgeImport(importId)));
+                .commitImport(writes.identifyImportStep("commit", importId, chunkCount), importId, chunkCount);
     }
 
     @Override

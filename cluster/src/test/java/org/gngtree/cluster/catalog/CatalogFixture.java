@@ -35,7 +35,7 @@ final class CatalogFixture {
 
     void addBlob(long importId, int chunkIndex, String blobName, @Nullable String fileName) {
         applyCommand(new ImportCommands.AddChunks(
-                importId, List.of(new StoredChunk(chunkIndex, 10, createBlob(blobName), fileName))));
+                importId, List.of(new StoredChunk(chunkIndex, 10, createBlob(blobName)).withFileName(fileName))));
     }
 
     /** Imports one chunk per element of {@code fileNames}. */
@@ -47,7 +47,13 @@ final class CatalogFixture {
                 addBlob(importId, index, BlobNames.getLabelsName(importId, index, 0), null);
             }
         }
-        applyCommand(new ImportCommands.CommitImport(importId, fileNames.length, true, null));
+        commitImport(importId);
+    }
+
+    /** Commits the stored chunks without checking their replicas. */
+    void commitImport(long importId) {
+        int chunkCount = getCatalog().requireImport(importId).chunks().size();
+        applyCommand(new ImportCommands.CommitImport(importId, chunkCount, true, null, null, true));
     }
 
     void setSchedule(ScheduleRequest request, long nowEpochMillis) {
@@ -84,7 +90,7 @@ final class CatalogFixture {
         assertThat(restored.getCatalog()).isEqualTo(getCatalog());
     }
 
-    private static Blob createBlob(String name) {
+    static Blob createBlob(String name) {
         return new Blob(name, 1, 0, List.of());
     }
 }

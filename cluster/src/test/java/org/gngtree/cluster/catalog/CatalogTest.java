@@ -173,7 +173,7 @@ class CatalogTest {
             applyCommand(
                     new ImportCommands.AddChunks(importId, List.of(createChunk(importId, index, rowCounts[index]))));
         }
-        applyCommand(new ImportCommands.CommitImport(importId, rowCounts.length, true, null));
+        applyCommand(new ImportCommands.CommitImport(importId, rowCounts.length, true, null, null, true));
     }
 
     private static StoredChunk createChunk(long importId, int index, int rowCount) {

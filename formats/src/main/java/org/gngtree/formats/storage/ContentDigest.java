@@ -78,7 +78,8 @@ public final class ContentDigest {
         return HexFormat.of().formatHex(createDigest().digest(text.getBytes(StandardCharsets.UTF_8)));
     }
 
-    private static MessageDigest createDigest() {
+    /** Returns a new SHA-256 digest. */
+    public static MessageDigest createDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {

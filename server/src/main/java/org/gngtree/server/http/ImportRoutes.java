@@ -55,13 +55,8 @@ final class ImportRoutes {
                         request -> Map.of("files", api.listFileIdentities(request.getString("name")))),
                 Route.createJson("GET /v1/imports", _ -> Map.of("imports", api.listImports())),
                 Route.createJson(
-                        "POST /v1/imports/{id}/commit?chunk_count&last_file_id",
-                        request -> api.commitImport(
-                                request.getLong("id"),
-                                request.getInt("chunk_count"),
-                                request.getOptionalLong("last_file_id"))),
-                Route.createEmpty(
-                        "POST /v1/imports/{id}/acknowledge", request -> api.acknowledgeImport(request.getLong("id"))),
+                        "POST /v1/imports/{id}/commit?chunk_count",
+                        request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),
                 Route.createEmpty(
                         "DELETE /v1/imports/{id}",
                         request -> api.abortImport(request.getLong("id"), request.getIdempotencyKey())),

@@ -48,9 +48,7 @@ class ApiRoutesTest {
                     PUT /v1/imports/4/chunks/2 | 12345678 | 204 | uploadChunk[4,2,null,"8 bytes"]
                     PUT /v1/imports/4/chunks/2?file=..%2Fa+%3Cb%3E%26.csv | 1234 | 204 | uploadChunk[4,2,"../a <b>&.csv","4 bytes"]
                     PUT /v1/imports/4/chunks/2/labels | {"labels":["a","<b>"]} | 204 | uploadLabels[4,2,["a","<b>"]]
-                    POST /v1/imports/4/commit?chunk_count=3 | '' | 200 | commitImport[4,3,null]
-                    POST /v1/imports/4/commit?chunk_count=3&last_file_id=7 | '' | 200 | commitImport[4,3,7]
-                    POST /v1/imports/4/acknowledge | '' | 204 | acknowledgeImport[4]
+                    POST /v1/imports/4/commit?chunk_count=3 | '' | 200 | commitImport[4,3]
                     DELETE /v1/imports/4 | '' | 204 | abortImport[4,"key"]
                     POST /v1/datasets/d/generate | {"count":9,"distribution":"x","seed":1} | 200 | generateDataset["d",{"count":9,"distribution":"x","seed":1},"key"]
                     GET /v1/datasets | '' | 200 | listDatasets

@@ -56,7 +56,7 @@ class InvalidImportIT {
             JsonNode build = cli.runJsonCommand("build", "submit", "rows", "--wait");
             JsonNode local = cli.runJsonCommand("local", "build", valid, "--output", directory.resolve("index"));
             assertThat(build.required("tree_digest")).isEqualTo(local.required("tree_digest"));
-            assertThat(cli.runJsonCommand("dataset", "import", "rows", valid)
+            assertThat(cli.runJsonCommand("dataset", "import", "rows", valid, "--allow-duplicates")
                             .required("row_count")
                             .asInt())
                     .isEqualTo(2 * ROW_COUNT);

@@ -328,7 +328,19 @@ final class SampleHistory {
     private DatasetStatus getDataset() {
         List<DatasetStatus.Version> retained = versions.subList(Math.max(0, versions.size() - 2), versions.size());
         return new DatasetStatus(
-                "sample", DIMENSION, getRows().getRowCount(), 2, List.of(), false, retained, 1, revision, 1, null);
+                "sample",
+                DIMENSION,
+                getRows().getRowCount(),
+                2,
+                List.of(),
+                false,
+                retained,
+                1,
+                revision,
+                1,
+                null,
+                List.of(),
+                null);
     }
 
     private void addCall(String client, Request request, int attemptCount, Object reply) {

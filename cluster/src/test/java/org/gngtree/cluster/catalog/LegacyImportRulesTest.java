@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.gngtree.api.DatasetSchema;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two overlapping imports can both be open, so the commit itself must refuse the second copy of a file. */
-class RepeatedImportTest {
+/** The entries of catalog formats 2 to 5 replay with the outcomes that they had, and their names become the schema. */
+class LegacyImportRulesTest {
     private final CatalogFixture fixture = new CatalogFixture();
 
     @Test
@@ -20,7 +23,7 @@ class RepeatedImportTest {
 
         commitImport(first);
         commitImport(first);
-        assertThatThrownBy(() -> commitImport(second)).hasMessageContaining("has meanwhile added a.csv");
+        assertThatThrownBy(() -> commitImport(second)).hasMessageContaining("conflicts with a file");
         commitImport(deliberate);
 
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(20);
@@ -32,7 +35,7 @@ class RepeatedImportTest {
         long grown = storeFile("f2", false, RowSchema.NONE);
 
         commitImport(first);
-        assertThatThrownBy(() -> commitImport(grown)).hasMessageContaining("holds a.csv with another fingerprint");
+        assertThatThrownBy(() -> commitImport(grown)).hasMessageContaining("conflicts with a file");
         fixture.applyCommand(new DatasetCommands.RemoveFile(fixture.createKey(), "d", 1));
         commitImport(grown);
 
@@ -42,7 +45,8 @@ class RepeatedImportTest {
     @Test
     void releasedEntryAppendsOtherContentsOfPresentFile() {
         commitImport(storeFile(false));
-        fixture.applyCommand(new ImportCommands.CommitImport(storeFile("f2", false, RowSchema.NONE), 1, null, null));
+        fixture.applyCommand(
+                new ImportCommands.CommitImport(storeFile("f2", false, RowSchema.NONE), 1, null, null, null, null));
 
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(20);
     }
@@ -55,7 +59,7 @@ class RepeatedImportTest {
         fixture.checkSnapshot();
 
         long repetition = storeFile(false);
-        assertThatThrownBy(() -> commitImport(repetition)).hasMessageContaining("a.csv was removed");
+        assertThatThrownBy(() -> commitImport(repetition)).hasMessageContaining("conflicts with a file");
         commitImport(storeFile(true));
 
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(10);
@@ -84,26 +88,52 @@ class RepeatedImportTest {
         commitImport(storeFile(true, new RowSchema(List.of("a", "b", "c", "d"), false)));
         commitImport(first);
 
-        assertThatThrownBy(() -> commitImport(permuted)).hasMessageContaining("axis 1 is 'z' in the import, but 'y'");
-        assertThatThrownBy(() -> commitImport(normalized)).hasMessageContaining("are not normalized");
+        assertThatThrownBy(() -> commitImport(permuted)).hasMessageContaining("column order");
+        assertThatThrownBy(() -> commitImport(normalized)).hasMessageContaining("normalization");
         assertThat(fixture.getCatalog().describeDataset("d").columnNames()).containsExactly("a", "b", "c", "d");
         fixture.checkSnapshot();
     }
 
     @Test
-    void acknowledgementNeedsCommitAndSurvivesDelayedDuplicates() {
+    void acknowledgedCommitSurvivesDelayedDuplicates() {
         long importId = storeFile(true);
         Command acknowledgement = new ImportCommands.AcknowledgeImport(importId);
-        assertThatThrownBy(() -> fixture.applyCommand(acknowledgement)).hasMessageContaining("is not committed");
-
         for (int round = 0; round < 2; round++) {
             commitImport(importId);
             fixture.applyCommand(acknowledgement);
         }
         commitImport(importId);
 
-        assertThat(fixture.getCatalog().requireImport(importId).state()).isEqualTo(Import.State.ACKNOWLEDGED);
+        assertThat(fixture.getCatalog().requireImport(importId).state()).isEqualTo(Import.State.COMMITTED);
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(10);
+    }
+
+    @Test
+    void commitIsRefusedAfterALaterFileWithItsContents() {
+        commitImport(storeFile("other", true, RowSchema.NONE));
+        long delayedId = storeFile(true);
+        long unrelatedId = storeFile("unrelated", true, RowSchema.NONE);
+        commitImport(storeFile(true));
+
+        assertThatThrownBy(
+                        () -> fixture.applyCommand(new ImportCommands.CommitImport(delayedId, 1, true, null, 1L, null)))
+                .hasMessageContaining("conflicts with a file");
+        fixture.applyCommand(new ImportCommands.CommitImport(unrelatedId, 1, true, null, 1L, null));
+        assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(30);
+    }
+
+    /** Release 0.3.0 recorded units, and the first line of a two-line header, as names. */
+    @ParameterizedTest
+    @CsvSource({"x y z t, x y z t", "mm mm mm s, X Y Z T"})
+    void nextImportAddsTheLabelColumnToTheUsableNames(String recordedNames, String expectedNames) {
+        commitImport(storeFile(true, new RowSchema(List.of(recordedNames.split(" ")), false)));
+        DatasetSchema schema = new DatasetSchema(4, List.of("X", "Y", "Z", "T"), "name", List.of(), false);
+
+        fixture.commitImport(fixture.applyCommand(new ImportCommands.BeginImport(
+                "next", "", "d", 4, 100, Import.SourceFiles.NONE, new Import.Options(0, true, schema, null))));
+
+        assertThat(fixture.getCatalog().requireDataset("d").getSchema())
+                .isEqualTo(new DatasetSchema(4, List.of(expectedNames.split(" ")), "name", List.of(), false));
     }
 
     private long storeFile(boolean allowsDuplicates) {
@@ -116,7 +146,7 @@ class RepeatedImportTest {
 
     private long storeFile(String fingerprint, boolean allowsDuplicates, RowSchema schema) {
         Import.SourceFiles files =
-                new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", fingerprint)), allowsDuplicates);
+                new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", fingerprint)), allowsDuplicates, null, null);
         long importId = fixture.applyCommand(new ImportCommands.BeginImport(
                 fixture.createKey(), "", "d", 4, 100, files, new Import.Options(10, true, schema, null, null, null)));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
@@ -124,6 +154,6 @@ class RepeatedImportTest {
     }
 
     private void commitImport(long importId) {
-        fixture.applyCommand(new ImportCommands.CommitImport(importId, 1, true, null));
+        fixture.applyCommand(new ImportCommands.CommitImport(importId, 1, true, null, null, null));
     }
 }

@@ -1,0 +1,188 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.api.FileIdentity.ChunkChecksums;
+import org.gngtree.api.MatchedFile;
+
+/**
+ * Decides which files a commit appends, skips, replaces or refuses. Since only the commit decides, no repetition or
+ * concurrent import can store a file twice. See journal/identity-at-commit.md.
+ */
+final class FileAdmission {
+    private final Import source;
+    private final Map<Object, List<FileIdentity>> filesByKey = new HashMap<>();
+    private final Map<String, List<FileIdentity>> presentFilesByName = new HashMap<>();
+    private final Set<Long> replacedFileIds = new HashSet<>();
+    private final List<PendingFile> appendedFiles = new ArrayList<>();
+    private final List<PendingFile> skippedFiles = new ArrayList<>();
+    private final List<MatchedFile> matchedFiles = new ArrayList<>();
+    private final DatasetInput input;
+
+    /** Throws if a file of the complete import {@code source} conflicts with {@code input}. */
+    FileAdmission(DatasetInput input, Import source) {
+        this.input = input;
+        this.source = source;
+        List<PendingFile> files = PendingFile.listFiles(source);
+        if (files.stream().anyMatch(PendingFile::hasIdentity)) {
+            for (FileIdentity known : input.listIdentities()) {
+                indexFile(known);
+                if (!known.removed()) {
+                    presentFilesByName
+                            .computeIfAbsent(known.name(), _ -> new ArrayList<>())
+                            .add(known);
+                }
+            }
+        }
+        // Replacements come first, so that no file is skipped for one that this commit removes.
+        files.stream().filter(PendingFile::hasIdentity).map(this::identifyFile).forEach(this::checkName);
+        for (PendingFile file : files) {
+            boolean isNew = source.files().allowsDuplicates() || !file.hasIdentity() || admitFile(identifyFile(file));
+            (isNew ? appendedFiles : skippedFiles).add(file);
+        }
+    }
+
+    List<MatchedFile> getMatchedFiles() {
+        return List.copyOf(matchedFiles);
+    }
+
+    /** Discards the chunks of the skipped files, and returns the dataset's new input. */
+    DatasetInput applyTo(CatalogEditor editor) {
+        skippedFiles.stream()
+                .flatMap(file -> Stream.concat(file.rows().stream(), file.labels().stream()))
+                .forEach(part -> editor.removeBlob(part.blobName()));
+        return input.removeFiles(replacedFileIds, editor.getNextId())
+                .recordRemovals(replacedFileIds)
+                .appendFiles(appendedFiles, editor.getNextId());
+    }
+
+    /** Returns the identity that {@code file} has if it is appended next. */
+    private FileIdentity identifyFile(PendingFile file) {
+        return file.toInputFile(input.lastFileId() + appendedFiles.size() + 1, 0, 0)
+                .toIdentity();
+    }
+
+    private void checkName(FileIdentity file) {
+        List<FileIdentity> versions = presentFilesByName.getOrDefault(file.name(), List.of());
+        List<Object> keys = listKeys(file);
+        if (versions.isEmpty()
+                || versions.stream()
+                        .anyMatch(held -> listKeys(held).stream().anyMatch(keys::contains) && isCopy(file, held))) {
+            return;
+        }
+        FileIdentity held = versions.getLast();
+        if (!Boolean.TRUE.equals(source.files().replacesFiles())) {
+            if (!source.files().allowsDuplicates()) {
+                throw createRefusal(file, held, "has the same path");
+            }
+        } else if (versions.size() > 1) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    file.name() + ": dataset '" + source.dataset() + "' holds " + versions.size()
+                            + " files with this path, so --replace is ambiguous; use 'gngtree dataset remove-file --id'"
+                            + " and --allow-duplicates");
+        } else if (replacedFileIds.add(held.id())) {
+            matchedFiles.add(new MatchedFile(file.name(), MatchedFile.Outcome.REPLACED, held.id()));
+        }
+    }
+
+    /** Returns whether {@code file} is appended. */
+    private boolean admitFile(FileIdentity file) {
+        List<FileIdentity> equalFiles = listKeys(file).stream()
+                .flatMap(key -> filesByKey.getOrDefault(key, List.of()).stream())
+                .filter(known -> !replacedFileIds.contains(known.id()))
+                .toList();
+        List<FileIdentity> heldFiles =
+                equalFiles.stream().filter(known -> !known.removed()).toList();
+        Optional<FileIdentity> original =
+                heldFiles.stream().filter(held -> isCopy(file, held)).findFirst();
+        if (original.isPresent()) {
+            matchedFiles.add(new MatchedFile(
+                    file.name(), MatchedFile.Outcome.SKIPPED, original.get().id()));
+            return false;
+        }
+        if (!heldFiles.isEmpty()) {
+            FileIdentity held = heldFiles.getFirst();
+            throw createRefusal(
+                    file, held, hasSameVectors(file, held) ? FileIdentity.OTHER_COLUMNS : FileIdentity.OTHER_READING);
+        }
+        // A file at a held path replaces a version of itself, which can be a return to a removed one.
+        if (!equalFiles.isEmpty()
+                && Boolean.TRUE.equals(source.files().skipsRemoved())
+                && !presentFilesByName.containsKey(file.name())) {
+            matchedFiles.add(new MatchedFile(
+                    file.name(),
+                    MatchedFile.Outcome.SKIPPED_AS_REMOVED,
+                    equalFiles.getFirst().id()));
+            return false;
+        }
+        indexFile(file);
+        return true;
+    }
+
+    private void indexFile(FileIdentity file) {
+        listKeys(file)
+                .forEach(key ->
+                        filesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(file));
+    }
+
+    /** Two files are equal if they share a key. The chunk checksums serve a file that has no digest of its vectors. */
+    private static List<Object> listKeys(FileIdentity file) {
+        return Stream.<Object>concat(
+                        Stream.ofNullable(file.fingerprint()).map(FileIdentity::getContentPrefix),
+                        Stream.concat(Stream.ofNullable(file.vectorDigest()), Stream.of(listRowChecksums(file))))
+                .toList();
+    }
+
+    /** Returns whether {@code file} adds nothing to the equal file {@code held}. */
+    private static boolean isCopy(FileIdentity file, FileIdentity held) {
+        return hasSameVectors(file, held) && (!hasColumns(file) || (hasColumns(held) && hasSameColumns(file, held)));
+    }
+
+    /** Without digests or the same chunk boundaries, only the row counts can contradict the equal fingerprints. */
+    private static boolean hasSameVectors(FileIdentity file, FileIdentity held) {
+        if (file.vectorDigest() != null && held.vectorDigest() != null) {
+            return file.vectorDigest().equals(held.vectorDigest());
+        }
+        return file.listChunkRowCounts().equals(held.listChunkRowCounts())
+                ? listRowChecksums(file).equals(listRowChecksums(held))
+                : file.countRows() == held.countRows();
+    }
+
+    private static boolean hasSameColumns(FileIdentity file, FileIdentity held) {
+        if (file.columnDigest() != null && held.columnDigest() != null) {
+            return file.columnDigest().equals(held.columnDigest());
+        }
+        return !file.listChunkRowCounts().equals(held.listChunkRowCounts())
+                || file.chunks().equals(held.chunks());
+    }
+
+    private static boolean hasColumns(FileIdentity file) {
+        return file.chunks().getFirst().labelChecksum() != null;
+    }
+
+    private static List<ChunkChecksums> listRowChecksums(FileIdentity file) {
+        return file.chunks().stream()
+                .map(chunk -> new ChunkChecksums(chunk.rowCount(), chunk.rowChecksum(), null))
+                .toList();
+    }
+
+    private ApiException createRefusal(FileIdentity file, FileIdentity held, String relation) {
+        return new ApiException(
+                ErrorCode.CONFLICT,
+                held.id() > input.lastFileId()
+                        ? file.name() + ": differs from " + held.name() + " of the same import, which " + relation
+                                + ". Omit one of them, or pass --allow-duplicates to keep both"
+                        : FileIdentity.describeConflict(
+                                file.name(), source.dataset(), held.id(), held.name(), relation));
+    }
+}

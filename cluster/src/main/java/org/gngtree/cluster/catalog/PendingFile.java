@@ -1,0 +1,70 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive chunks of a complete import that have the same file name.
+ *
+ * @param labels one per element of {@code rows}, or empty
+ */
+record PendingFile(String name, @Nullable String fingerprint, List<Import.Part> rows, List<Import.Part> labels) {
+    static List<PendingFile> listFiles(Import source) {
+        List<Import.Part> parts = List.copyOf(source.chunks().values());
+        List<Import.Part> labels = List.copyOf(source.labels().values());
+        List<PendingFile> files = new ArrayList<>();
+        for (int start = 0, end = 1; end <= parts.size(); end++) {
+            String fileName = parts.get(start).fileName();
+            if (end == parts.size() || !Objects.equals(parts.get(end).fileName(), fileName)) {
+                String name = Objects.requireNonNullElse(fileName, "import-" + source.id());
+                files.add(new PendingFile(
+                        name,
+                        source.files().fingerprints().get(name),
+                        parts.subList(start, end),
+                        labels.isEmpty() ? labels : labels.subList(start, end)));
+                start = end;
+            }
+        }
+        return files;
+    }
+
+    /** Returns false for rows that a program has sent from memory. */
+    boolean hasIdentity() {
+        return fingerprint != null || rows.stream().allMatch(part -> part.digest() != null);
+    }
+
+    InputFile toInputFile(long fileId, long firstRowId, long firstBuildId) {
+        List<Chunk> chunks = new ArrayList<>();
+        long rowId = firstRowId;
+        for (Import.Part part : rows) {
+            chunks.add(new Chunk(
+                    part.blobName(),
+                    rowId,
+                    part.rowCount(),
+                    labels.isEmpty() ? null : labels.get(chunks.size()).blobName()));
+            rowId += part.rowCount();
+        }
+        return new InputFile(
+                fileId,
+                name,
+                fingerprint,
+                List.copyOf(chunks),
+                firstBuildId,
+                null,
+                concatenateDigests(rows),
+                concatenateDigests(labels));
+    }
+
+    private static @Nullable String concatenateDigests(List<Import.Part> parts) {
+        SequenceDigest digest = new SequenceDigest();
+        for (Import.Part part : parts) {
+            if (part.digest() == null) {
+                return null;
+            }
+            digest.addRows(part.digest(), part.rowCount());
+        }
+        return parts.isEmpty() ? null : digest.formatDigest();
+    }
+}
