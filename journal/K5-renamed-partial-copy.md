@@ -53,3 +53,20 @@ Files that share rows by chance take further requests: 235 beside 365 took from 
 A renamed file of 30 rows with 2 edited ones was appended. If the shorter file has 16 to 171 rows and an anchor matches, `ReorderedCopyCheck` now compares all rows, and refuses at 7/8 of the longer file.
 A file with a repeated row, or an axis with at most a quarter distinct values, is exempt: a dry day shares 22 of 24 rows with one that has two hours of rain.
 That takes up to 195 row requests per such pair. The tests are `OverlappingFileIT.shortCopyWithEditedRowsIsRefused` and `shortSignalWithoutAnEventIsAppended`.
+
+## The final rules
+
+These gain no further cases, since [exact identity](identity-at-commit.md) now covers every import. A new file is refused if, with a held one, it has:
+
+- the same rows in another column order;
+- a first chunk with which the new file starts;
+- consecutive common rows from the start of one file to the end of either, which are at least 130 or half of the shorter file, and include an anchor.
+  Samples of up to 16 rows decide, and in a sorted or sparse file also 31/32 of up to 254 rows at which the value changes; if at most 128 rows are common, one of the two before their last must be equal too;
+- at most four rows, with at least four distinct values, that start the other file, apart from their last value;
+- each of up to 16 evenly spaced rows of the held file, in any order, and three quarters of them exactly once, and then each of up to 128. The held file must have at least 4 rows and not be longer.
+  If it is shorter and has fewer than 16, no row may repeat in the new file or among the anchors;
+- three quarters of the shorter file in any order, by a sample, if those are over 128 rows and rows repeat too rarely for chance to explain them.
+  Up to 31/32 are needed if they have the same order and most rows repeat a value of the previous row, on an axis that is not constant;
+- 7/8 of the rows of both files in any order, if the shorter has 16 to 171 rows, and the new one has no repeated row and no axis of few distinct values.
+
+The anchors are evenly spaced rows that a command with new files reads from the cluster: up to 4,096, and four for each held file. A new file that fits between two is also sought in the latest version.

@@ -60,6 +60,8 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [import-compatibility](import-compatibility.md) | Which files of release 0.3.0 stay refused |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
+| | [stored-schema](stored-schema.md) | One schema per dataset, which the catalog enforces |
+| | [identity-at-commit](identity-at-commit.md) | Skipping held files at the commit, instead of acknowledging imports |
 | | [file-identity](file-identity.md) | Content digests, remembered removals and stalled sources |
 | | [small-files](small-files.md) | The cost of a file in a build |
 | | [import-space](import-space.md) | Admitting and aborting imports by disk space |
