@@ -156,6 +156,9 @@ class MonitoringIT {
             api.callOperation("rollBackDataset", "", 200, "tiny", 1);
             api.callOperation("deleteSchedule", "", 204, "tiny");
             api.callOperation("deleteDataset", "", 204, "tiny");
+            api.callOperation("listOrphanedFiles", "", 200);
+            api.callOperation("readOrphanedRows", "", 404, "worker-0", "1-chunk-0-0", 0);
+            api.callOperation("purgeOrphanedFiles", "", 200, importId);
             api.callOperation("setDraining", "", 204, "worker-0", false);
             api.callOperation("removeNode", "", 404, "worker-9");
 
