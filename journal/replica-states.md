@@ -36,4 +36,9 @@ Only the target knows why a fetch failed. It reports a file after 20 s of attemp
 
 **Cost.** Failed targets keep trying until they are dropped, so a short partition can cause surplus copies.
 
+## A stale report of a draining builder
+
+`LostChunkTest.drainingBuilderAnswersAlthoughTheDamageWasUnknown` failed on 11 of 40 seeds, and on 6 before this change. The first guess, an empty report after the builder's restart, was wrong. It was killed directly
+after the build, so its last heartbeat predated its row files and counted none, and repair dropped it before its timeout. A draining builder now stays while its replica is unreported.
+
 **Tests.** `BlobTest`, `UnreachablePeersTest`, `StatusReportsTest.drainReportsNoUnderReplicatedFile`.

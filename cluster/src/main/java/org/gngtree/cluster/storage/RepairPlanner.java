@@ -115,7 +115,7 @@ public final class RepairPlanner {
         if (!health.isAlive(builder)) {
             return !health.acceptsData(builder) && !health.isRepairDue(builder);
         }
-        return health.awaitsInputCheck(builder)
+        return health.awaitsInputCheck(builder, blob)
                 || isRestoringByOrigin.computeIfAbsent(
                         RowOrigin.fromFileName(catalog, BlobNames.getSiblingName(blob.name(), BlobKind.ROWS)),
                         origin -> origin.listInputNames(catalog).stream()

@@ -156,10 +156,12 @@ public final class ReplicaHealth {
         return heartbeat != null && heartbeat.usableDiskBytes() >= byteCount;
     }
 
-    /** Returns whether {@code worker} is draining, and reports files that may hold the last copy of a row. */
-    boolean awaitsInputCheck(String worker) {
+    /** Returns whether {@code worker} is draining, and may hold the last copy of a row. A report from before {@code index} omits its row file. */
+    boolean awaitsInputCheck(String worker, Blob index) {
         Heartbeat heartbeat = getState(worker).heartbeat();
-        return !acceptsData(worker) && heartbeat != null && heartbeat.unreleasedFileCount() > 0;
+        return !acceptsData(worker)
+                && heartbeat != null
+                && (heartbeat.unreleasedFileCount() > 0 || getReplicaState(worker, index) == ReplicaState.UNREPORTED);
     }
 
     boolean reportsMissing(String worker, Blob blob) {
