@@ -8,17 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.NodeRole;
-import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.node.ClusterNode;
-import org.gngtree.cluster.query.QueryWarmUp;
 import org.gngtree.cluster.raft.RatisLog;
 import org.gngtree.cluster.raft.RatisOptions;
 import org.gngtree.cluster.raft.RecoveryResult;
 import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.NodeRuntime;
-import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.system.DirectoryDisk;
 import org.gngtree.cluster.system.MutualTls;
 import org.gngtree.cluster.system.NettyTransport;
@@ -28,10 +25,7 @@ import org.gngtree.cluster.system.ReplacedKeys;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.cluster.system.ThreadPriority;
 import org.gngtree.cluster.system.TransportOptions;
-import org.gngtree.core.io.RowPacker;
 import org.gngtree.core.kernel.Kernels;
-import org.gngtree.core.search.SharedScan;
-import org.gngtree.core.tree.ConstructionWarmUp;
 import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ConfigurationDirectory;
@@ -109,8 +103,9 @@ public final class NodeServer {
         HttpOptions.Security security =
                 tokens == null ? null : new HttpOptions.Security(files.readCredentials(node.name()), tokens);
         var disk = new DirectoryDisk(directory.getBlobDirectory());
-        warmUpSearchOfRestartedWorker(disk);
         var scheduler = new SystemScheduler();
+        var warmUp = new WorkerWarmUp(scheduler, directory.getBlobDirectory());
+        warmUp.compileSearchKernels();
         MutualTls tls = security == null ? null : MutualTls.create(security.credentials());
         var transport = new NettyTransport(TransportOptions.createDefault(
                         configuration.clusterId(),
@@ -139,7 +134,7 @@ public final class NodeServer {
         if (tls != null) {
             trackGenerations(tls.getReplacedKeys(), clusterNode);
         }
-        clusterNode.start();
+        warmUp.startNode(clusterNode);
         ApiServer.start(
                 clusterNode.getApi(),
                 new NodeMonitors(
@@ -158,7 +153,7 @@ public final class NodeServer {
                 Kernels.getName());
         if (node.role() == NodeRole.WORKER) {
             ThreadPriority.lowerServicePriorities();
-            scheduler.startThread(() -> warmUpKernels(scheduler));
+            warmUp.startSyntheticWork();
         }
         return clusterNode.getReplacementNotice().applyToEither(transport.getReplacementNotice(), Function.identity());
     }
@@ -206,28 +201,6 @@ public final class NodeServer {
                 members,
                 tls,
                 NodeServer::haltProcess);
-    }
-
-    /**
-     * A worker that holds shards receives searches as soon as it listens. Interpreted Vector API code would then starve
-     * the compiler and the background warm-up, and answer almost nothing. See journal/query-speed.md.
-     */
-    private void warmUpSearchOfRestartedWorker(DirectoryDisk disk) throws IOException {
-        if (Kernels.isSimd() && disk.listFiles().stream().anyMatch(BlobKind.INDEX::matchesName)) {
-            LOGGER.info("{} holds shards, and compiles the search code before it listens", node.name());
-            SharedScan.warmUp();
-        }
-    }
-
-    /** Vector API code is many times slower until the JIT compiler has optimized it. */
-    private static void warmUpKernels(Scheduler scheduler) {
-        scheduler.runWork(Scheduler.WorkClass.BACKGROUND, () -> {
-            SharedScan.warmUp();
-            QueryWarmUp.warmUpEncoding();
-            ConstructionWarmUp.buildRandomTrees();
-            RowPacker.warmUp();
-            return true;
-        });
     }
 
     /** An error such as OutOfMemoryError may have ended a service loop, which only a restart brings back. */

@@ -88,7 +88,7 @@ final class ColumnReader {
                                     }),
                             node.scheduler(),
                             hedgePolicy,
-                            rows -> node.peers().orderByHealth(sources.replicaFinder.apply(rows.blobName())))
+                            rows -> node.peers().orderForQueries(sources.replicaFinder.apply(rows.blobName())))
                     .abortOn(deadline.getExpiry())
                     .streamReplies(groupByFile(sortedIds), reply -> {
                         for (int index = 0; index < reply.ids().length; index++) {

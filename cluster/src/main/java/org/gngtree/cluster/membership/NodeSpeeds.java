@@ -9,7 +9,7 @@ import org.gngtree.cluster.rpc.StragglerMonitor;
 public final class NodeSpeeds implements StragglerMonitor {
     private final Set<String> overdueNodes = new ConcurrentSkipListSet<>();
     private final Set<String> stragglers = new ConcurrentSkipListSet<>();
-    private volatile boolean isSelfStarting;
+    private volatile LocalState localState = LocalState.STARTED;
     private volatile Set<String> slowNodes = Set.of();
     private volatile Set<String> startingNodes = Set.of();
 
@@ -33,12 +33,21 @@ public final class NodeSpeeds implements StragglerMonitor {
         return startingNodes.contains(node);
     }
 
-    public void setSelfStarting(boolean isStarting) {
-        isSelfStarting = isStarting;
+    boolean hasStartingNodes() {
+        return !startingNodes.isEmpty();
+    }
+
+    public void setLocalState(LocalState state) {
+        localState = state;
+    }
+
+    public boolean hasLocalNodeStarted() {
+        return localState == LocalState.STARTED;
     }
 
     SpeedReport takeReport(String sender) {
-        return new SpeedReport(sender, isSelfStarting, drainNames(overdueNodes), drainNames(stragglers));
+        return new SpeedReport(
+                sender, localState == LocalState.STARTING, drainNames(overdueNodes), drainNames(stragglers));
     }
 
     void applyReply(LeaderMethods.SyncReply reply) {
@@ -50,5 +59,14 @@ public final class NodeSpeeds implements StragglerMonitor {
         Set<String> drained = new TreeSet<>(names);
         names.removeAll(drained);
         return drained;
+    }
+
+    /** The progress of this node's start. */
+    public enum LocalState {
+        /** It loads its indexes or warms up. */
+        STARTING,
+        /** It can answer at full speed, but peers may not know that yet. */
+        ANNOUNCING,
+        STARTED
     }
 }

@@ -122,6 +122,20 @@ public final class Peers {
         return ordered;
     }
 
+    /** Like {@link #orderByHealth}, for the calls of queries, which also try starting nodes after all other reachable ones. */
+    public List<String> orderForQueries(List<String> nodes) {
+        List<String> ordered = orderByHealth(nodes);
+        NodeSpeeds speeds = catalogClient.getSpeeds();
+        if (speeds.hasStartingNodes()) {
+            List<String> lastNodes = ordered.stream()
+                    .filter(node -> speeds.isStarting(node) || isSuspected(node))
+                    .toList();
+            ordered.removeAll(lastNodes);
+            ordered.addAll(lastNodes);
+        }
+        return ordered;
+    }
+
     /** Returns the workers that accept data and are not avoided, in name order. */
     public List<String> listAvailableWorkers() {
         return catalogClient.getCatalog().listAcceptingWorkers().stream()

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.build.ManifestRebuilder;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -30,6 +31,7 @@ import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.CatalogReader;
+import org.gngtree.cluster.query.QueryWarmUp;
 import org.gngtree.cluster.query.cache.CellFileRefiller;
 import org.gngtree.cluster.query.cache.RowFileRefiller;
 import org.gngtree.cluster.query.cache.RowPreloader;
@@ -153,6 +155,11 @@ public final class ClusterNode {
 
     /** Starts the node in the background. */
     public void start() {
+        start(() -> {});
+    }
+
+    /** Like {@link #start()}. A worker with index files runs {@code warmUp} after it has loaded them, and before it is ready. */
+    public void start(Runnable warmUp) {
         CompletableFuture<Boolean> recovery = node.tasks().forkTask(() -> {
             while (!Tasks.tryAction("Listing files", store::recoverFiles)) {
                 node.tasks().sleep(MAINTENANCE_INTERVAL);
@@ -161,6 +168,13 @@ public final class ClusterNode {
             if (coordinator == null) {
                 diskProbe.start();
                 node.rpc().setDiskCheck(diskProbe::isHung, diskProbe::isProbeHung);
+            }
+            Runnable rowMaintenance = () -> startMaintenance("Preloading rows", rowPreloader::preloadRows);
+            if (coordinator == null && store.listIntactNames(BlobKind.INDEX).isEmpty()) {
+                rowMaintenance.run();
+            } else if (coordinator == null) {
+                WorkerStartup.startSteps(
+                        node, versionLoader::preloadLatestVersions, rowPreloader::preloadRows, rowMaintenance, warmUp);
             }
             reconciler.start();
             orphanDrainer.start();
@@ -179,7 +193,6 @@ public final class ClusterNode {
             if (coordinator == null) {
                 startMaintenance("Recording versions", rows::recordVersions);
                 startMaintenance("Closing files", rows::closeStaleFiles);
-                startMaintenance("Preloading rows", rowPreloader::preloadRows);
                 startMaintenance("Refilling row files", refiller::refillRowFiles);
                 startMaintenance("Refilling cell files", cellRefiller::refillCellFiles);
             }
@@ -219,6 +232,10 @@ public final class ClusterNode {
 
     public ClusterApi getApi() {
         return api;
+    }
+
+    public QueryWarmUp createQueryWarmUp() {
+        return new QueryWarmUp(node, api);
     }
 
     public MemoryBudget getMemoryBudget() {

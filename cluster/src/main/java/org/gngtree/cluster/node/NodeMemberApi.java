@@ -44,7 +44,9 @@ final class NodeMemberApi implements MemberApi {
         return new NodeStatus(
                 node.getName(),
                 node.self().role(),
-                lease.isValid() && node.getCatalog().members().containsKey(node.getName()),
+                lease.isValid()
+                        && node.getCatalog().members().containsKey(node.getName())
+                        && catalogClient.getSpeeds().hasLocalNodeStarted(),
                 coordinator != null && coordinator.isLeader(),
                 coordinator != null && coordinator.isVoting(),
                 lease.getRemainingSeconds(),

@@ -180,11 +180,13 @@ public final class InputRows {
         if (locator.usesRowFiles()) {
             ReplicaCover cover = new ReplicaCover(
                     replicasByRange.values(),
-                    worker -> !node.peers().isAvoided(worker) && !latencies.isStalled(worker));
+                    worker -> !node.peers().isAvoided(worker)
+                            && !node.catalogClient().getSpeeds().isStarting(worker)
+                            && !latencies.isStalled(worker));
             replicasByRange.replaceAll((range, replicas) -> cover.assignChunk(replicas, range.end() - range.start()));
         }
-        return range ->
-                node.peers().orderByHealth(latencies.orderReplicas(Objects.requireNonNull(replicasByRange.get(range))));
+        return range -> node.peers()
+                .orderForQueries(latencies.orderReplicas(Objects.requireNonNull(replicasByRange.get(range))));
     }
 
     /** A running build pins its input like a version, so a node that has missed the commit needs no coordinator. */

@@ -71,8 +71,8 @@ public final class LocalBuilder {
                 TaskPool syncPool = new TaskPool(Executors.newFixedThreadPool(threadCount));
                 TaskPool pool = new TaskPool(Executors.newFixedThreadPool(threadCount))) {
             Kernels.warmUp();
-            if (rowCount >= EncodingWarmUp.MIN_ROW_COUNT) {
-                EncodingWarmUp.encodeRandomRows();
+            if (rowCount >= BuildWarmUp.MIN_ENCODED_ROW_COUNT) {
+                BuildWarmUp.encodeRandomRows();
             }
             long startNanos = System.nanoTime();
             InputScanner input = new InputScanner(source, limits, pool);

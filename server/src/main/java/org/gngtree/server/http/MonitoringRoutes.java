@@ -29,7 +29,8 @@ final class MonitoringRoutes {
     private static byte[] checkReadiness(ClusterApi api) {
         if (!api.getNodeStatus().ready()) {
             throw new ApiException(
-                    ErrorCode.UNAVAILABLE, "this node has not yet loaded the current catalog and registered in it");
+                    ErrorCode.UNAVAILABLE,
+                    "this node is not registered, has no read lease, or is still preparing its indexes");
         }
         return "ready\n".getBytes(StandardCharsets.UTF_8);
     }

@@ -49,7 +49,10 @@ public final class MetricsExporter {
             var gauges = new Gauges(registry);
             monitors.memory().listUsage().forEach(usage -> addMemoryMetrics(gauges, usage));
             NodeStatus node = api.getNodeStatus();
-            gauges.addFlag("gngtree.node.ready", "Whether the node has a read lease and is registered", node.ready());
+            gauges.addFlag(
+                    "gngtree.node.ready",
+                    "Whether the node has a read lease, is registered and has prepared its indexes",
+                    node.ready());
             gauges.addValue(
                     "gngtree.node.read.lease.seconds",
                     "The remaining time of the read lease; at 0 the node refuses reads",

@@ -95,11 +95,11 @@ final class SearchRoutes {
             rotated = new ArrayList<>(replicas);
             Collections.rotate(rotated, -replicaIndex);
         }
-        return node.peers().orderByHealth(workerLatencies.orderReplicas(rotated));
+        return node.peers().orderForQueries(workerLatencies.orderReplicas(rotated));
     }
 
     List<String> orderRelays(List<String> relays) {
-        return node.peers().orderByHealth(relayLatencies.orderReplicas(relays));
+        return node.peers().orderForQueries(relayLatencies.orderReplicas(relays));
     }
 
     private record CachedGroups(Map<String, Member> members, RelayGroups groups) {}

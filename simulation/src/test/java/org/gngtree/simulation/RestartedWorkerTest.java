@@ -1,0 +1,83 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** A restarted worker takes about 10 s to load each of its indexes. */
+class RestartedWorkerTest {
+    private static final int LOAD_SLOWDOWN = 10_000;
+
+    private final RowFileScenario scenario = new RowFileScenario();
+    private final ScriptedCluster scripted = scenario.scripted;
+
+    @Test
+    void workerIsNeitherReadyNorSearchedUntilItsIndexesAreLoaded() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode worker =
+                    scripted.listHolders(scenario.getIndexBlob(0)).getFirst();
+            AtomicInteger searchCount = countSearches(worker);
+            restartSlowly(List.of(worker));
+
+            scenario.requireAnswers();
+            assertThat(searchCount).hasValue(0);
+            assertThat(isReady(worker)).isFalse();
+
+            worker.getMachine().setBackgroundSlowdown(1);
+            while (!isReady(worker)) {
+                scripted.client.sleep(Duration.ofMillis(10));
+            }
+            for (SimulatedNode receiver : scripted.cluster.getNodes()) {
+                scenario.requireAnswer(receiver, scripted.queries.createFullRadiusQuery());
+                assertThat(searchCount.getAndSet(0))
+                        .as("searches from %s", receiver.getName())
+                        .isPositive();
+            }
+        });
+    }
+
+    @Test
+    void startingWorkersAnswerIfNoOtherReplicaCan() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            List<SimulatedNode> holders = scripted.listHolders(scenario.getIndexBlob(0));
+            restartSlowly(holders);
+
+            scenario.requireAnswers();
+
+            assertThat(holders).noneMatch(this::isReady);
+        });
+    }
+
+    private void restartSlowly(List<SimulatedNode> workers) {
+        for (SimulatedNode worker : workers) {
+            worker.getMachine().killProcess();
+            worker.getMachine().setBackgroundSlowdown(LOAD_SLOWDOWN);
+            scripted.cluster.startNode(worker);
+        }
+        scripted.client.sleep(Duration.ofSeconds(3));
+    }
+
+    private AtomicInteger countSearches(SimulatedNode worker) {
+        AtomicInteger searchCount = new AtomicInteger();
+        scripted.cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                if (!reply && target.equals(worker) && method.startsWith("query.search")) {
+                    searchCount.incrementAndGet();
+                }
+            }
+        });
+        return searchCount;
+    }
+
+    private boolean isReady(SimulatedNode node) {
+        return scripted.client.callNode(node, api -> api.getNodeStatus()).ready();
+    }
+}
