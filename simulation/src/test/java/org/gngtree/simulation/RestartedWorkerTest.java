@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.ExecutionPlan;
-import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +21,7 @@ class RestartedWorkerTest {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             SimulatedNode worker =
                     scripted.listHolders(scenario.getIndexBlob(0)).getFirst();
-            AtomicInteger searchCount = countSearches(worker);
+            AtomicInteger searchCount = scenario.countSearches(worker);
             restartSlowly(List.of(worker));
 
             scenario.requireAnswers();
@@ -61,20 +60,6 @@ class RestartedWorkerTest {
             scripted.cluster.startNode(worker);
         }
         scripted.client.sleep(Duration.ofSeconds(3));
-    }
-
-    private AtomicInteger countSearches(SimulatedNode worker) {
-        AtomicInteger searchCount = new AtomicInteger();
-        scripted.cluster.addListener(new ClusterListener() {
-            @Override
-            public void observeMessage(
-                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                if (!reply && target.equals(worker) && method.startsWith("query.search")) {
-                    searchCount.incrementAndGet();
-                }
-            }
-        });
-        return searchCount;
     }
 
     private boolean isReady(SimulatedNode node) {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
@@ -139,6 +140,21 @@ final class RowFileScenario {
 
     void destroyFile(String name) {
         cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(name));
+    }
+
+    /** Returns a counter of the search calls that {@code worker} is sent from now on. */
+    AtomicInteger countSearches(SimulatedNode worker) {
+        AtomicInteger searchCount = new AtomicInteger();
+        scripted.cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                if (!reply && target.equals(worker) && method.startsWith("query.search")) {
+                    searchCount.incrementAndGet();
+                }
+            }
+        });
+        return searchCount;
     }
 
     int getCallCount(String method) {

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,30 @@ class SlowWorkerTest {
 
             assertThat(status.waitingReason()).contains(SLOW_WORKER, "slower");
             assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        });
+    }
+
+    @Test
+    void overdueSearchesRevealASlowDiskWithoutABuild() {
+        RowFileScenario scenario = new RowFileScenario();
+        ScriptedCluster scripted = scenario.scripted;
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode worker =
+                    scripted.listHolders(scenario.getIndexBlob(0)).getFirst();
+            AtomicInteger searchCount = scenario.countSearches(worker);
+            worker.getMachine().setDiskSlowdown(DISK_SLOWDOWN);
+            // The worker's queue advances, so it confirms the progress of searches that wait for seconds.
+            worker.getMachine().setSearchSlowdown(2000);
+            Stream.generate(() -> scripted.client.startTask(scenario::requireAnswers))
+                    .limit(10)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            scripted.client.sleep(Duration.ofMinutes(1));
+            searchCount.set(0);
+
+            scenario.requireAnswers();
+
+            assertThat(searchCount).hasValue(0);
         });
     }
 

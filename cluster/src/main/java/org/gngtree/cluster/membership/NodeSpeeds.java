@@ -28,6 +28,21 @@ public final class NodeSpeeds implements StragglerMonitor {
         return slowNodes.contains(node);
     }
 
+    /** Returns the monitor of searches. They are hedged so early that a lost race proves nothing. */
+    public StragglerMonitor createSearchMonitor() {
+        return new StragglerMonitor() {
+            @Override
+            public void reportOverdueCall(String node) {
+                NodeSpeeds.this.reportOverdueCall(node);
+            }
+
+            @Override
+            public boolean isSlow(String node) {
+                return NodeSpeeds.this.isSlow(node);
+            }
+        };
+    }
+
     /** Returns whether queries should reach {@code node} only if no other replica can answer. */
     public boolean isStarting(String node) {
         return startingNodes.contains(node);

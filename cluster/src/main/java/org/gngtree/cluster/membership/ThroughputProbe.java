@@ -21,16 +21,19 @@ public final class ThroughputProbe {
     static final RpcMethod<Request, Boolean> COMPARE = RpcMethod.define(
             "probe.compare", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(15), Request.class, Boolean.class);
 
+    /** The reply starts with the nanoseconds that the disk took. */
     private static final RpcMethod<ByteBuffer, ByteBuffer> TRANSFER = new RpcMethod<>(
             "probe.transfer", RpcMethod.Purpose.REPLICATION, RpcMethod.LONG_TIMEOUT, Codec.BULK, Codec.BULK);
+
     private static final RpcMethod<Boolean, Long> COUNT_BYTES = RpcMethod.define(
             "probe.count-bytes", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(1), Boolean.class, Long.class);
 
-    /** Longer than a collector pause. */
-    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+    /** The durations exceed a collector pause. */
+    private static final Thresholds DETECTION =
+            new Thresholds(SLOWDOWN_FACTOR, Duration.ofSeconds(1), Duration.ofMillis(500));
 
-    /** A worker that is avoided is idle, so it passes sooner without having recovered. */
-    private static final Duration MIN_RECOVERY_TIMEOUT = Duration.ofMillis(250);
+    /** A worker that is avoided is idle, so it is faster without having recovered. */
+    private static final Thresholds RECOVERY = new Thresholds(3, Duration.ofMillis(250), Duration.ofMillis(250));
 
     private final NodeContext node;
 
@@ -47,20 +50,28 @@ public final class ThroughputProbe {
                         COUNT_BYTES,
                         _ -> CompletableFuture.completedFuture(meter.getSentBytes() + meter.getReceivedBytes()));
         node.rpc().registerHandler(TRANSFER, payload -> {
+            long startNanoTime = node.scheduler().getNanoTime();
             diskRoundTrip.accept(payload);
-            return createPayload();
+            long diskNanos = node.tasks().getElapsed(startNanoTime).toNanos();
+            return createPayload().putLong(diskNanos);
         });
     }
 
     private boolean isTargetSlow(Request request) {
+        Thresholds thresholds = request.wasSlow ? RECOVERY : DETECTION;
         long startNanoTime = node.scheduler().getNanoTime();
         CompletableFuture<Long> startBytes = node.peers().startCall(request.target, COUNT_BYTES, true);
         CompletableFuture<ByteBuffer> transfer = node.peers().startCall(request.target, TRANSFER, createPayload());
-        node.peers().callNode(request.reference, TRANSFER, createPayload());
-        Duration slowDuration = node.tasks().getElapsed(startNanoTime).multipliedBy(SLOWDOWN_FACTOR);
-        Duration timeout = Collections.max(List.of(slowDuration, request.wasSlow ? MIN_RECOVERY_TIMEOUT : MIN_TIMEOUT));
+        long referenceDiskNanos = node.peers()
+                .callNode(request.reference, TRANSFER, createPayload())
+                .getLong();
+        Duration slowDuration = node.tasks().getElapsed(startNanoTime).multipliedBy(thresholds.factor);
+        Duration timeout = Collections.max(List.of(slowDuration, thresholds.minDuration));
         if (node.tasks().awaitDone(transfer, timeout.minus(node.tasks().getElapsed(startNanoTime)))) {
-            return false;
+            // Busy processors and links lengthen both round trips, which hides a slow disk.
+            return !transfer.isCompletedExceptionally()
+                    && transfer.join().getLong()
+                            > Math.max(thresholds.factor * referenceDiskNanos, thresholds.minDiskDuration.toNanos());
         }
         // A healthy worker with many callers delays the probe too, but transfers their bytes meanwhile.
         long otherBytes = countBytesSince(request.target, startBytes);
@@ -80,6 +91,9 @@ public final class ThroughputProbe {
     private ByteBuffer createPayload() {
         return Codec.allocateBulk(node.settings().transferBytes());
     }
+
+    /** A target is slow if its round trip or its disk takes {@code factor} times as long as that of the reference, and exceeds the minimum. */
+    private record Thresholds(int factor, Duration minDuration, Duration minDiskDuration) {}
 
     /** {@code wasSlow} is the previous result for {@code target}. */
     record Request(String target, String reference, boolean wasSlow) {}

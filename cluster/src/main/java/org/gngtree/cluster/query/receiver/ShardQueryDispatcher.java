@@ -191,6 +191,7 @@ final class ShardQueryDispatcher {
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries) {
         return createInteractiveScatter(
                         method, routes.getWorkerLatencies(), shardQueries, this::orderReplicas, items -> items)
+                .monitorStragglersWith(node.catalogClient().getSpeeds().createSearchMonitor())
                 .checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
     }
 
