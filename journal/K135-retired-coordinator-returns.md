@@ -42,3 +42,5 @@ forced recovery. No acknowledged command is at risk, since it joins like any add
 
 **Tests.** `RetirementTest`. A case of `MembershipTest` expected a removed member to join with its old disk, and now erases that disk.
 `RetirementTest.emptyDiskOfMemberRetiredBeforeUpgradeIsRefused` is expected to fail.
+
+**Fixed in 0.5.0.** Only `node add` adds a voter. An original coordinator that the files of all voters omit also exits. See [cluster-identity](cluster-identity.md).

@@ -68,3 +68,5 @@ One more field in catalog format 5.
 **What remains.** The original still stops or answers from the copy's catalog until the operator undoes the recovery. What is deleted through that catalog meanwhile is deleted on the original's workers.
 
 **Test.** `OrphanedFilesTest`.
+
+**Fixed in 0.5.0.** A restored copy now has its own cluster id, whichever addresses it uses. See [cluster-identity](cluster-identity.md).

@@ -1,6 +1,6 @@
 # K178: a restored first machine stops the intact group through its worker
 
-**Open. Found by** an independent model tester (core), as a gap in [K73](K73-old-disk-and-configuration.md).
+**Found by** an independent model tester (core), as a gap in [K73](K73-old-disk-and-configuration.md).
 
 **How it showed.** A cluster grew from one coordinator and one worker on one machine. That machine was restored from an earlier image, and ran alone for some
 seconds, in which a schedule was due. Its coordinator then yielded, but its worker made the group's leader reply `recovery_required`. The message's
@@ -30,3 +30,14 @@ On real processes, an import, a build and `verify` then succeeded.
 find a leader that polls them, the call came 9 s after the coordinator's exit.
 
 **Tests.** `RestoredMachineTest.acknowledgedWriteOfTheCopyStopsTheGroupUntilRecoveryIsForced`, and `scheduledBuildOfTheCopyDoesNotStopTheGroup`, which is expected to fail.
+
+## 0.5.0: the machine is set aside
+
+The case stays undecidable, but stopping the group saved nothing: the only way on was a forced recovery that dropped the same commits. The applied marker now also
+holds the number of workers in the node's catalog. If that is at most half of the leader's, and half of the leader's workers have confirmed its history, the leader
+refuses only that node and logs a warning. The node receives no catalog, so it deletes no file.
+
+The rejected rules above fail where this one does not. A single witness of K1 has seen as many workers as the leader, and still stops it. Old copies of the coordinators of a
+cluster that has shrunk are not confirmed by the removed workers. "Fewer workers" was too weak, since one removal would then silence every witness.
+
+**Limits.** A marker of an earlier release has no count, and stops the group as before. The copy's acknowledged writes are lost, and their version numbers may recur.

@@ -23,3 +23,5 @@ The check misses it, because the scan skips segments below the snapshot. The seg
 catalog is right. Refusing both cases was not tried.
 
 **Tests.** `MixedLogTest`, in which `staleSegmentBelowSnapshotIsRefused` is expected to fail. The tester's control runs, which follow the first, second and fourth correction, passed. So did its case for the third, with the certificates rotated in step 2: the revoked worker stayed out, and an import, a build and `verify` succeeded.
+
+**Fixed in 0.5.0.** A restore now needs an empty directory, and a forced recovery refuses an open segment that another one follows. See [cluster-identity](cluster-identity.md).

@@ -38,3 +38,5 @@ an empty directory. One small new file, and catalog format 5.
 
 **Tests.** `AbandonedRecoveryTest`, `LostHistoryTest.workersRefuseRecoveryThatDoesNotKnowTheirEpoch`, and the second recovery in `RejoinModel`.
 `AbandonedRecoveryTest.recentRecoveryWaitsForStoppedGroup` is expected to fail. It replaces a test of `PollResult` for the case that the second fix covers.
+
+**Fixed in 0.5.0.** A recovery now has its own cluster id, and takes effect only through `adopt`. See [cluster-identity](cluster-identity.md).

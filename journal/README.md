@@ -48,6 +48,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
+| | [cluster-identity](cluster-identity.md) | A new cluster id for each restore or forced recovery |
 | | [lost-history](lost-history.md) | Content-named builds, and stopping when the catalog has lost commands |
 | | [migration](migration.md) | Converting the shard files of 0.1.0, row files, and verifying codes |
 | | [release-numbers](release-numbers.md) | One release number, and refusing nodes of another |

@@ -80,6 +80,8 @@ Before it exits or waits, a member stores the name of that witness in `raft/witn
 
 ### Forced recovery
 
+This section, and the automatic addition of voters above, describe 0.4.0. [cluster-identity](cluster-identity.md) has replaced both.
+
 `RatisLog.forceRecovery` appends a configuration with one voter, in the first term of a new *epoch* of 10^9 terms. Terms
 keep increasing, so fencing by term still works. The gate refuses messages of other epochs. A member that finds a log of
 a later epoch discards its own, which may hold conflicting committed entries, and is added again; if it is running, it

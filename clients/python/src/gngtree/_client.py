@@ -92,6 +92,11 @@ class Client:
         """Discards an unfinished import and frees its disk space."""
         self._caller.execute_request(create_write("DELETE", f"/imports/{import_id:d}"))
 
+    def create_backup(self) -> bytes:
+        """Returns the catalog as a file for `gngtree coordinator --restore`. The rows stay on the workers."""
+        reply = self._caller.execute_request(Request("GET", "/backup", binary_prefix=b"gngtree catalog backup\n"))
+        return bytes(reply["content"])
+
     def get_orphans(self) -> Orphans:
         """Returns a handle for the files that a restore or a forced recovery has dropped from the catalog."""
         return Orphans(self._caller)

@@ -71,6 +71,8 @@ class HttpSender:
             status, body = response.result()
         except urllib3.exceptions.HTTPError as error:
             raise _convert_failure(endpoint, error) from error
+        if status == 200 and request.binary_prefix and body.startswith(request.binary_prefix):
+            return {"content": body}
         return _parse_reply(endpoint, status, body)
 
     def close(self) -> None:

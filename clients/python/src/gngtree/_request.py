@@ -19,6 +19,8 @@ class Request:
     body: bytes | None = None
     headers: dict[str, str] = field(default_factory=dict)
     deadline: float = math.inf
+    binary_prefix: bytes | None = None
+    """A successful reply that starts with these bytes is returned as `{"content": body}`."""
 
 
 def encode_json(fields: JsonObject) -> bytes:

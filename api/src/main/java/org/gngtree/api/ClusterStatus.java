@@ -1,6 +1,7 @@
 package org.gngtree.api;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param underReplicatedBlobCount files with fewer confirmed replicas on live workers than required
  * @param unavailableBlobCount files with no replica on a live worker
  * @param zoneViolationCount files whose replicas are in fewer zones than the cluster allows
+ * @param clusterId changes with each restore and each forced recovery
+ * @param idFloor new ids and version numbers lie above it
+ * @param voters the coordinators that elect the leader
  */
 public record ClusterStatus(
         String leader,
@@ -16,7 +20,10 @@ public record ClusterStatus(
         List<Node> nodes,
         int underReplicatedBlobCount,
         int unavailableBlobCount,
-        int zoneViolationCount) {
+        int zoneViolationCount,
+        UUID clusterId,
+        long idFloor,
+        List<String> voters) {
 
     /**
      * A registered node. A draining worker can be switched off once {@code blobCount} is 0.

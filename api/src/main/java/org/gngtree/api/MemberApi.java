@@ -25,4 +25,7 @@ public interface MemberApi {
     default void removeNode(String node, @Nullable String idempotencyKey) {
         removeNode(node, false, idempotencyKey);
     }
+
+    /** {@code POST /v1/nodes/{name}/admission}: makes a running coordinator a voter. A repetition has no further effect. */
+    void addNode(String node);
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.api.ClusterApi;
@@ -35,8 +36,8 @@ class ConnectionOptionsTest {
     }
 
     private static List<String> selectEndpoints(List<ClusterStatus.Node> nodes, String... arguments) {
-        ClusterApi api =
-                FakeApi.createApi(Map.of("getClusterStatus", _ -> new ClusterStatus("node-0", 3, nodes, 0, 0, 0)));
+        ClusterApi api = FakeApi.createApi(Map.of(
+                "getClusterStatus", _ -> new ClusterStatus("node-0", 3, nodes, 0, 0, 0, new UUID(1, 2), 0, List.of())));
         return CommandLine.populateCommand(new ConnectionOptions(), arguments).selectQueryEndpoints(api);
     }
 

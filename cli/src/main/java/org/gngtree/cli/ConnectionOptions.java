@@ -57,7 +57,7 @@ final class ConnectionOptions {
                         : options.withRetryTimeout(Duration.ofSeconds(retryTimeoutSeconds)));
     }
 
-    private static Optional<String> readVariable(String name) {
+    static Optional<String> readVariable(String name) {
         return Optional.ofNullable(System.getenv(name)).map(String::strip).filter(value -> !value.isEmpty());
     }
 }

@@ -67,6 +67,13 @@ final class InitCommand implements Callable<Integer> {
             description = "Replace the authority and all node certificates in D, which revokes the old ones.")
     boolean rotateCertificates;
 
+    @Option(
+            names = "--copy-of",
+            paramLabel = "SOURCE",
+            description = "For a test restore: take the nodes of this configuration, with a new id, keys and tokens.")
+    @Nullable
+    Path sourceDirectory;
+
     private record Result(String directory, boolean secure, List<Node> nodes) {}
 
     private record Node(String name, NodeRole role, String zone, String endpoint) {}
@@ -87,17 +94,21 @@ final class InitCommand implements Callable<Integer> {
 
     private ClusterConfiguration writeConfiguration(
             List<NodeAddress> coordinatorAddresses, List<NodeAddress> workerAddresses) throws IOException {
-        if (Stream.of(add, replacedNode != null, secure, rotateCertificates)
+        if (Stream.of(add, replacedNode != null, secure, rotateCertificates, sourceDirectory != null)
                         .filter(Boolean::booleanValue)
                         .count()
                 > 1) {
-            throw new CommandFailure("--add, --replace, --secure and --rotate-certificates exclude each other");
+            throw new CommandFailure(
+                    "--add, --replace, --secure, --copy-of and --rotate-certificates exclude each other");
         }
-        if (rotateCertificates) {
+        if (rotateCertificates || sourceDirectory != null) {
             if (!coordinatorAddresses.isEmpty() || !workerAddresses.isEmpty()) {
-                throw new CommandFailure("--rotate-certificates takes no --coordinator or --worker");
+                throw new CommandFailure((rotateCertificates ? "--rotate-certificates" : "--copy-of")
+                        + " takes no --coordinator or --worker");
             }
-            return ClusterInitializer.rotateCertificates(directory);
+            return sourceDirectory == null
+                    ? ClusterInitializer.rotateCertificates(directory)
+                    : ClusterInitializer.copyCluster(directory, sourceDirectory);
         }
         if (replacedNode != null) {
             List<NodeAddress> addresses = Stream.concat(coordinatorAddresses.stream(), workerAddresses.stream())

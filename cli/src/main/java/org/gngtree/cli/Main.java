@@ -94,11 +94,13 @@ public final class Main {
         factories.put("verify", () -> new VerifyCommand(console));
         factories.put("node", () -> new NodeCommands(console));
         factories.put("orphan", () -> new OrphanCommands(console));
+        factories.put("backup", () -> new BackupCommand(console));
+        factories.put("adopt", () -> new AdoptCommand(console));
         factories.put("local", () -> new LocalCommands(console));
         factories.put("generate", () -> new GenerateCommand(console));
         factories.put("init", () -> new InitCommand(console));
         factories.put("coordinator", () -> new ServerCommand.Coordinator(console));
-        factories.put("worker", ServerCommand.Worker::new);
+        factories.put("worker", () -> new ServerCommand.Worker(console));
         return factories;
     }
 

@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "node",
-        description = "List, drain and remove the nodes of a cluster.",
+        description = "List, add, drain and remove the nodes of a cluster.",
         synopsisSubcommandLabel = "COMMAND")
 final class NodeCommands {
     private final Console console;
@@ -59,6 +59,16 @@ final class NodeCommands {
         try (GngTreeClient client = connection.createClient()) {
             client.removeNode(name, abandonOrphanedFiles, null);
             console.printResult(Map.of("removed", name));
+        }
+    }
+
+    @Command(name = "add", description = "Make a running coordinator a voter.")
+    void addNode(
+            @Parameters(paramLabel = "NAME", description = "The node.") String name,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            client.addNode(name);
+            console.printResult(Map.of("added", name));
         }
     }
 }

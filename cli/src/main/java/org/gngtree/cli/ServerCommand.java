@@ -3,12 +3,15 @@ package org.gngtree.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.cli.console.Console;
 import org.gngtree.server.NodeServer;
 import org.gngtree.server.config.ClusterConfiguration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,8 +65,16 @@ abstract sealed class ServerCommand implements Callable<Integer> {
         @Option(
                 names = "--force-recovery",
                 description =
-                        "After a permanent loss of the quorum: make this stopped coordinator the only voter, and exit. Changes that are not in its log are lost.")
+                        "After a permanent loss of the quorum: make this stopped coordinator the only voter of a new cluster, print its id and exit. Changes that are not in its log are lost.")
         boolean forceRecovery;
+
+        @Option(
+                names = "--restore",
+                paramLabel = "FILE",
+                description =
+                        "Create a new cluster from this backup in the empty data directory, print its id and exit.")
+        @Nullable
+        Path backupFile;
 
         Coordinator(Console console) {
             super(NodeRole.COORDINATOR);
@@ -72,7 +83,12 @@ abstract sealed class ServerCommand implements Callable<Integer> {
 
         @Override
         void runNode() throws IOException {
-            if (forceRecovery) {
+            if (backupFile != null) {
+                if (forceRecovery) {
+                    throw new CommandFailure("--restore and --force-recovery exclude each other");
+                }
+                console.printResult(NodeServer.restoreBackup(configurationDirectory, name, dataDirectory, backupFile));
+            } else if (forceRecovery) {
                 console.printResult(NodeServer.forceRecovery(configurationDirectory, name, dataDirectory));
             } else {
                 super.runNode();
@@ -82,8 +98,29 @@ abstract sealed class ServerCommand implements Callable<Integer> {
 
     @Command(name = "worker", description = "Run a worker in the foreground.")
     static final class Worker extends ServerCommand {
-        Worker() {
+        private final Console console;
+
+        @Option(
+                names = "--adopt",
+                paramLabel = "CLUSTER_ID",
+                description =
+                        "For a test restore: move this copy of a worker's directory to the restored cluster, and exit.")
+        @Nullable
+        UUID adoptedId;
+
+        Worker(Console console) {
             super(NodeRole.WORKER);
+            this.console = console;
+        }
+
+        @Override
+        void runNode() throws IOException {
+            if (adoptedId == null) {
+                super.runNode();
+            } else {
+                NodeServer.adoptCopy(configurationDirectory, name, dataDirectory, adoptedId);
+                console.printResult(Map.of("cluster_id", adoptedId));
+            }
         }
     }
 }

@@ -318,14 +318,20 @@ class ClusterCommandsIT {
         Path backup = directory.resolve("backup");
         copyDirectory(nodes, backup);
 
+        var steps = new RecoverySteps(Launcher.create(directory), clusterDirectory);
         long previousIdFloor = 0;
         for (int restoreIndex = 0; restoreIndex < 2; restoreIndex++) {
             Files.move(nodes, directory.resolve("discarded-" + restoreIndex));
             copyDirectory(backup, nodes);
-            long idFloor = forceRecovery();
-            if (idFloor <= previousIdFloor) {
-                idFloor = forceRecovery();
+            JsonNode recovery =
+                    steps.runNodeCommand("coordinator-0", "--force-recovery").parseJson();
+            if (recovery.required("id_floor").asLong() <= previousIdFloor) {
+                recovery = steps.runNodeCommand("coordinator-0", "--force-recovery")
+                        .parseJson();
             }
+            long idFloor = recovery.required("id_floor").asLong();
+            steps.startProcesses();
+            steps.adoptCluster(recovery, "--retry-timeout=120").assertSuccess();
             runClusterCommand("start");
             long fileId = appendFile();
             runClusterCommand("stop");
@@ -345,23 +351,6 @@ class ClusterCommandsIT {
                 .parseJson()
                 .findValues("id")
                 .getLast()
-                .asLong();
-    }
-
-    /** Returns the reported {@code id_floor}. */
-    private long forceRecovery() {
-        return CommandResult.runInProcess(
-                        "coordinator",
-                        "--configuration",
-                        clusterDirectory,
-                        "--name",
-                        "coordinator-0",
-                        "--data-directory",
-                        clusterDirectory.resolve("nodes/coordinator-0"),
-                        "--force-recovery",
-                        "--json")
-                .parseJson()
-                .required("id_floor")
                 .asLong();
     }
 

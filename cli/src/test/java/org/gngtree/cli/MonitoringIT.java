@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import org.gngtree.api.AdoptionRequest;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildRequest;
@@ -137,6 +139,8 @@ class MonitoringIT {
                     "getUpgradeStatus",
                     "finalizeUpgrade",
                     "getNodeStatus",
+                    "getNodeCluster",
+                    "createBackup",
                     "getClusterStatus",
                     "getQueryStatistics",
                     "getHealth",
@@ -156,6 +160,11 @@ class MonitoringIT {
             api.callOperation("rollBackDataset", "", 200, "tiny", 1);
             api.callOperation("deleteSchedule", "", 204, "tiny");
             api.callOperation("deleteDataset", "", 204, "tiny");
+            api.callOperation("addNode", "", 204, "coordinator-0");
+            api.callOperation(
+                    "adoptCluster",
+                    ApiJson.MAPPER.writeValueAsString(new AdoptionRequest(new UUID(1, 2), new UUID(3, 4))),
+                    409);
             api.callOperation("listOrphanedFiles", "", 200);
             api.callOperation("readOrphanedRows", "", 404, "worker-0", "1-chunk-0-0", 0);
             api.callOperation("purgeOrphanedFiles", "", 200, importId);

@@ -51,16 +51,10 @@ class RestoredCopyIT {
                 runApiCommand(originalStatus, "node", "list").get("leader").asString();
         String recovered = leader.equals("coordinator-0") ? "coordinator-1" : "coordinator-0";
         moveNodes(copy, List.of(recovered, "worker-0"), generation);
-        CommandResult.runInProcess(
-                        "coordinator",
-                        "--configuration",
-                        copy,
-                        "--name",
-                        recovered,
-                        "--data-directory",
-                        copy.resolve("nodes").resolve(recovered),
-                        "--force-recovery")
-                .assertSuccess();
+        var steps = new RecoverySteps(Launcher.create(directory), copy);
+        JsonNode recovery = steps.runNodeCommand(recovered, "--force-recovery").parseJson();
+        steps.startProcesses();
+        steps.adoptCluster(recovery, "--retry-timeout=120").assertSuccess();
         JsonNode copyStatus = runClusterCommand("start", copy);
         appendRows(copyStatus);
 

@@ -37,6 +37,10 @@ public final class ClusterConnection {
         caller.executeCall(call);
     }
 
+    byte[] fetchBytes(ApiCall call) {
+        return caller.executeCall(call).body();
+    }
+
     <T> T fetchRecord(ApiCall call, Class<T> type) {
         return Responses.parseBody(caller.executeCall(call), type);
     }

@@ -25,6 +25,7 @@ public final class GngTreeClient
                 UpgradeCalls,
                 QueryCalls,
                 MemberCalls,
+                RecoveryCalls,
                 OrphanCalls,
                 AutoCloseable {
     private final HttpSender sender;

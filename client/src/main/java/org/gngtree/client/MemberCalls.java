@@ -43,4 +43,9 @@ public sealed interface MemberCalls extends MemberApi permits GngTreeClient {
                                         + (abandonOrphanedFiles ? "?abandon_orphaned_files=true" : ""))
                         .withIdempotencyKey(idempotencyKey));
     }
+
+    @Override
+    default void addNode(String node) {
+        getConnection().executeCall(ApiCall.create("POST", "/v1/nodes/" + ApiCall.encodeName(node) + "/admission"));
+    }
 }

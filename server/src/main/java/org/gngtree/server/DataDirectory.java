@@ -75,6 +75,16 @@ public final class DataDirectory implements Closeable {
         }
     }
 
+    /** Returns the {@code cluster_id} of the configuration to which the directory belongs. */
+    static UUID readConfiguredId(Path path) throws IOException {
+        return VersionedJson.readFile(path.resolve(IDENTITY_FILE), Identity.class, FORMAT_VERSION)
+                .clusterId();
+    }
+
+    void writeIdentity(UUID configuredId, String nodeName) throws IOException {
+        VersionedJson.writeFile(path.resolve(IDENTITY_FILE), new Identity(FORMAT_VERSION, configuredId, nodeName));
+    }
+
     Path getBlobDirectory() {
         return path.resolve("blobs");
     }

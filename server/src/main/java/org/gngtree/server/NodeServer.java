@@ -4,13 +4,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.CatalogBackup;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.raft.LogRecovery;
 import org.gngtree.cluster.raft.RatisLog;
 import org.gngtree.cluster.raft.RatisOptions;
 import org.gngtree.cluster.raft.RecoveryResult;
@@ -73,7 +78,7 @@ public final class NodeServer {
         }
     }
 
-    /** Applies {@link RatisLog#forceRecovery} to the stopped coordinator {@code nodeName}. */
+    /** Applies {@link LogRecovery#forceRecovery} to the stopped coordinator {@code nodeName}. */
     public static RecoveryResult forceRecovery(Path configurationDirectory, String nodeName, Path dataDirectory)
             throws IOException {
         var server = new NodeServer(configurationDirectory, nodeName);
@@ -82,7 +87,43 @@ public final class NodeServer {
         }
         DataDirectory.checkFileOwner(dataDirectory);
         try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
-            return RatisLog.forceRecovery(server.createRatisOptions(directory, null));
+            return LogRecovery.forceRecovery(server.createRatisOptions(directory, null));
+        }
+    }
+
+    /** Makes the empty {@code dataDirectory} that of the only voter of a new cluster, with the catalog in {@code backupFile}. */
+    public static RecoveryResult restoreBackup(
+            Path configurationDirectory, String nodeName, Path dataDirectory, Path backupFile) throws IOException {
+        var server = new NodeServer(configurationDirectory, nodeName);
+        CatalogBackup backup = CatalogBackup.readFile(backupFile);
+        DataDirectory.checkFileOwner(dataDirectory);
+        try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
+            return LogRecovery.restoreSnapshot(
+                    server.createRatisOptions(directory, null), backup.snapshot(), backup.epoch());
+        }
+    }
+
+    /** Moves the copy of a worker's directory, which was made under another configuration, to the cluster {@code clusterId}. */
+    public static void adoptCopy(Path configurationDirectory, String nodeName, Path dataDirectory, UUID clusterId)
+            throws IOException {
+        UUID configuredId = ClusterConfiguration.read(configurationDirectory).clusterId();
+        UUID formerId = DataDirectory.readConfiguredId(dataDirectory);
+        if (clusterId.equals(configuredId) || clusterId.equals(formerId)) {
+            throw new IOException(
+                    clusterId + " is the cluster_id of a cluster.json; pass the id that the restore has printed");
+        }
+        DataDirectory.checkFileOwner(dataDirectory);
+        try (DataDirectory directory = DataDirectory.open(dataDirectory, formerId, nodeName)) {
+            var disk = new DirectoryDisk(directory.getBlobDirectory());
+            if (formerId.equals(configuredId)
+                    && !HistoryMarker.findClusterId(disk.listFiles()).equals(Optional.of(clusterId))) {
+                throw new IOException(
+                        "data directory %s belongs to this cluster.json; start the worker, and run 'gngtree adopt'"
+                                .formatted(dataDirectory));
+            }
+            HistoryMarker.writeClusterId(disk, clusterId);
+            RecordedNodes.deleteFile(dataDirectory);
+            directory.writeIdentity(configuredId, nodeName);
         }
     }
 
@@ -107,7 +148,7 @@ public final class NodeServer {
         var warmUp = new WorkerWarmUp(scheduler, directory.getBlobDirectory());
         warmUp.compileSearchKernels();
         MutualTls tls = security == null ? null : MutualTls.create(security.credentials());
-        var transport = new NettyTransport(TransportOptions.createDefault(
+        TransportOptions transportOptions = TransportOptions.createDefault(
                         configuration.clusterId(),
                         node.getTransportAddress(),
                         node.getBindHost(),
@@ -116,7 +157,14 @@ public final class NodeServer {
                                         NodeConfiguration::getTransportAddress, NodeConfiguration::name)),
                         tls)
                 .withGenerations(configuration.nodes().stream()
-                        .collect(Collectors.toMap(NodeConfiguration::name, NodeConfiguration::resolveGeneration))));
+                        .collect(Collectors.toMap(NodeConfiguration::name, NodeConfiguration::resolveGeneration)));
+        RatisOptions logOptions = node.role() == NodeRole.COORDINATOR ? createRatisOptions(directory, tls) : null;
+        ClusterIdentity identity = transportOptions.identity();
+        identity.setClusterId(
+                logOptions == null
+                        ? HistoryMarker.findClusterId(disk.listFiles()).orElse(configuration.clusterId())
+                        : LogRecovery.readClusterId(logOptions));
+        var transport = new NettyTransport(transportOptions);
         String endpoint = configuration.getEndpoint(node);
         var clusterNode = new ClusterNode(
                 new NodeDescriptor(
@@ -127,8 +175,8 @@ public final class NodeServer {
                         transport,
                         disk,
                         AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE)),
-                        new ClusterIdentity(configuration.clusterId())),
-                node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory, tls)) : null);
+                        identity),
+                logOptions == null ? null : new RatisLog(logOptions));
         transport.setRegistrationCheck(clusterNode::isRegisteredAt);
         transport.setUsableLevels(clusterNode::getUsableFeatureLevels);
         if (tls != null) {

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The nodes of the {@code cluster.json} with which a data directory was last used. They expose the directory of a test
- * restore, whose cluster id and node name equal the original's. See journal/K199-leftover-test-restore.md.
+ * restore by release 0.4.0, whose cluster id and node name equal the original's. See journal/K199-leftover-test-restore.md.
  */
 record RecordedNodes(int formatVersion, List<NodeConfiguration> nodes) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordedNodes.class);
@@ -47,6 +47,10 @@ record RecordedNodes(int formatVersion, List<NodeConfiguration> nodes) {
                 LOGGER.warn("Cannot write {}: {}", file, error.toString());
             }
         }
+    }
+
+    static void deleteFile(Path dataDirectory) throws IOException {
+        Files.deleteIfExists(dataDirectory.resolve(FILE_NAME));
     }
 
     private static void checkPeers(Path file, List<NodeConfiguration> recordedNodes, List<NodeConfiguration> peers)

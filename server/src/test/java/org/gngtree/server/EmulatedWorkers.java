@@ -94,7 +94,10 @@ final class EmulatedWorkers {
                             new NettyTransport(transportOptions),
                             tasks,
                             Runtime.getRuntime().maxMemory()),
-                    new HistoryMarker(new DirectoryDisk(Files.createTempDirectory("emulated-worker")), scheduler));
+                    new HistoryMarker(
+                            new DirectoryDisk(Files.createTempDirectory("emulated-worker")),
+                            scheduler,
+                            transportOptions.identity()));
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

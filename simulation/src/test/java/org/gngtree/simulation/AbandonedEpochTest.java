@@ -34,6 +34,7 @@ class AbandonedEpochTest {
             restartCoordinators(restoreGroup);
             scripted.client.sleep(SETTLING_TIME);
             workers.subList(0, 3).forEach(scripted.cluster::startNode);
+            scripted.adoptCluster();
             scripted.client.sleep(SETTLING_TIME);
 
             for (SimulatedNode worker : workers) {
@@ -48,31 +49,35 @@ class AbandonedEpochTest {
     @ParameterizedTest(name = "the workers have heard the confirmed leader: {0}")
     @ValueSource(booleans = {false, true})
     void majorityOfWorkersInAnotherEpochStopsTheGroup(boolean hasHeardConfirmation) {
-        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
+
         scripted.runUnchecked(() -> {
             generateDataset("earlier");
             LogGroup group = scripted.cluster.getLogGroup();
             List<SimulatedNode> workers = scripted.cluster.listNodes(SimulatedNode::isWorker);
             workers.forEach(worker -> worker.getMachine().cutPower());
-            Runnable restoreGroup = group.backUpEpoch();
-            restartCoordinators(group::forceUnrelatedRecovery);
+            Runnable restoreGroup = group.backUpCluster();
+            restartCoordinators(group::forceRecovery);
             for (SimulatedNode worker : workers.subList(0, 3)) {
                 if (!hasHeardConfirmation) {
                     // The new leader has yet to hear from the other workers.
                     restartCoordinators(() -> {});
                 }
                 scripted.cluster.startNode(worker);
+                scripted.adoptCluster(worker);
                 scripted.client.sleep(SETTLING_TIME);
                 worker.getMachine().cutPower();
             }
 
             restartCoordinators(restoreGroup);
-            workers.subList(0, 3).forEach(scripted.cluster::startNode);
+            workers.forEach(scripted.cluster::startNode);
             scripted.client.sleep(SETTLING_TIME);
 
             assertThatThrownBy(() ->
                             scripted.client.callNode(workers.getFirst(), api -> api.setRetention("earlier", 5, null)))
-                    .hasMessageContaining("--force-recovery");
+                    .hasMessageContaining("another cluster");
+            assertThatThrownBy(() ->
+                            scripted.client.callNode(workers.getLast(), api -> api.setRetention("earlier", 5, null)))
+                    .hasMessageContaining("half of the 5 workers");
         });
     }
 
@@ -83,18 +88,20 @@ class AbandonedEpochTest {
         followers.forEach(worker -> worker.getMachine().cutPower());
         Runnable restoreEarlierLog = group.backUpLog();
         restartCoordinators(group::forceRecovery);
+        scripted.adoptCluster();
         scripted.client.sleep(SETTLING_TIME);
         generateDataset("later");
         scripted.cluster
                 .listNodes(node -> node.isWorker() && !followers.contains(node))
                 .forEach(worker -> worker.getMachine().cutPower());
-        Runnable restoreGroup = group.backUpEpoch();
+        Runnable restoreGroup = group.backUpCluster();
 
         restartCoordinators(() -> {
             restoreEarlierLog.run();
-            group.forceUnrelatedRecovery();
+            group.forceRecovery();
         });
         followers.forEach(scripted.cluster::startNode);
+        scripted.adoptCluster();
         scripted.client.sleep(SETTLING_TIME);
         assertThat(followers).allMatch(worker -> listMarkers(worker).getFirst().startsWith("applied-2-"));
         return restoreGroup;

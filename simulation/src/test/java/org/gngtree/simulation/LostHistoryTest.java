@@ -72,6 +72,7 @@ class LostHistoryTest {
             assertThat(listVersionFiles()).isEqualTo(lostFiles);
 
             restartNodes(node -> !node.isWorker(), scripted.cluster.getLogGroup()::forceRecovery);
+            scripted.adoptCluster();
             scripted.convergence.awaitNodes();
             BuildStatus build = generateAndBuild(2);
             assertThat(build.id()).isNotEqualTo(lostBuild.id());
@@ -196,7 +197,7 @@ class LostHistoryTest {
             generateRows("other", 1);
             long lostGeneration = scripted.cluster.getCommittedCatalog().getGeneration("other");
 
-            forceRecovery(restoreLog, scripted.cluster.getLogGroup()::forceRecovery);
+            forceRecovery(restoreLog);
             scripted.convergence.awaitNodes();
             BuildStatus build = generateAndBuild(3);
             generateRows("other", 2);
@@ -222,31 +223,31 @@ class LostHistoryTest {
         });
     }
 
-    /** The second recovery has the higher epoch, but was forced on a coordinator that knew nothing of the first. */
+    /** The second recovery has the higher epoch, and lacks the commits of the first. */
     @Test
-    void workersRefuseRecoveryThatDoesNotKnowTheirEpoch() {
+    void workersFollowNoRecoveryUntilTheyAdoptIt() {
         scripted.cluster.getTrace().expectLoggedError("lost committed commands");
         scripted.runUnchecked(() -> {
             generateRows(1);
             Runnable restoreLog = scripted.cluster.backUpLog();
-            forceRecovery(restoreLog, scripted.cluster.getLogGroup()::forceRecovery);
+            forceRecovery(restoreLog);
             scripted.convergence.awaitNodes();
             generateAndBuild(2);
             Set<String> files = listVersionFiles();
 
-            forceRecovery(restoreLog, scripted.cluster.getLogGroup()::forceUnrelatedRecovery);
+            startRecovery(restoreLog);
             scripted.client.sleep(Duration.ofMinutes(3));
 
             SimulatedNode worker = scripted.cluster.getNode("worker-0");
-            assertThat(findErrorCode(worker, ClusterApi::listBuilds)).contains(ErrorCode.RECOVERY_REQUIRED);
+            assertThat(findErrorCode(worker, ClusterApi::listBuilds)).contains(ErrorCode.UNAVAILABLE);
+            assertThat(findErrorCode(
+                            scripted.cluster.getNode("coordinator-0"), api -> api.setRetention(DATASET, 5, null)))
+                    .contains(ErrorCode.UNAVAILABLE);
             assertThat(listVersionFiles()).isEqualTo(files);
 
-            forceRecovery(() -> {}, scripted.cluster.getLogGroup()::forceRecovery);
+            forceRecovery(() -> {});
             scripted.convergence.awaitNodes();
             assertThat(findErrorCode(worker, ClusterApi::listBuilds)).isEmpty();
-            assertThat(scripted.cluster.getLogGroup().getSupersededEpochs())
-                    .as("the epochs whose coordinators must rejoin")
-                    .contains(1L, 2L);
         });
     }
 
@@ -297,7 +298,10 @@ class LostHistoryTest {
                     .addPartition((source, target) -> (source.equals(stoppedLeader) && isOtherCoordinator.test(target))
                             || (target.equals(stoppedLeader) && isOtherCoordinator.test(source)));
 
-            scripted.cluster.getLogGroup().forceRecovery();
+            restartNodes(
+                    node -> isOtherCoordinator.test(node.getName()), scripted.cluster.getLogGroup()::forceRecovery);
+            scripted.cluster.getLogGroup().removeMember(stoppedLeader);
+            scripted.cluster.listNodes(SimulatedNode::isWorker).forEach(scripted::adoptCluster);
             scripted.client.sleep(Duration.ofMinutes(1));
 
             assertThat(findErrorCode(scripted.cluster.getNode("worker-0"), ClusterApi::listBuilds))
@@ -319,6 +323,8 @@ class LostHistoryTest {
                 restoreLog.run();
                 scripted.cluster.getLogGroup().forceRecovery();
             });
+            scripted.adoptCluster();
+
             BuildStatus status = scripted.client.callNode(
                     scripted.cluster.getNode("worker-0"),
                     api -> api.submitBuild(DATASET, new BuildRequest(700L, null, 64), null));
@@ -474,10 +480,15 @@ class LostHistoryTest {
         }
     }
 
-    private void forceRecovery(Runnable restoreLog, Runnable recovery) {
+    private void forceRecovery(Runnable restoreLog) {
+        startRecovery(restoreLog);
+        scripted.adoptCluster();
+    }
+
+    private void startRecovery(Runnable restoreLog) {
         restoreCoordinators(() -> {
             restoreLog.run();
-            recovery.run();
+            scripted.cluster.getLogGroup().forceRecovery();
         });
     }
 

@@ -295,6 +295,7 @@ class OrphanedFilesTest {
             restoreLog.run();
             scripted.cluster.getLogGroup().forceRecovery();
         });
+        scripted.adoptCluster();
         scripted.client.sleep(COLLECTION_TIME);
     }
 

@@ -4,21 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ScheduleRequest;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster grows from one worker. A copy from before that runs alone, and its worker then calls the intact group. */
 class RestoredMachineTest {
@@ -27,38 +27,28 @@ class RestoredMachineTest {
 
     private final ScriptedCluster scripted = new ScriptedCluster(1, 1);
 
-    @Test
-    @ExpectedToFail("K178: the scheduled build of a restored first machine stops the intact group")
-    void scheduledBuildOfTheCopyDoesNotStopTheGroup() {
-        AtomicReference<String> errorMessage = new AtomicReference<>("");
-        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
+    @ParameterizedTest(name = "the copy has acknowledged a write: {0}")
+    @ValueSource(booleans = {false, true})
+    void scheduledBuildOfTheCopyDoesNotStopTheGroup(boolean hasAcknowledgedWrite) {
         scripted.runUnchecked(() -> {
-            runCopyAlone(_ -> {});
-            startAllNodes();
-            try {
-                assertGroupServes();
-            } catch (ApiException error) {
-                errorMessage.set(error.getMessage());
-            }
-        });
+            runCopyAlone(hasAcknowledgedWrite ? api -> api.setRetention("earlier", 7, null) : _ -> {});
+            SimulatedNode worker = scripted.cluster.getNode(WORKER);
+            SimulatedDisk disk = worker.getMachine().getDisk();
+            List<String> copyFiles = disk.getFiles().keySet().stream()
+                    .filter(BlobNames::isBlobName)
+                    .toList();
 
-        assertThat(errorMessage.get()).isEmpty();
-    }
-
-    @Test
-    void acknowledgedWriteOfTheCopyStopsTheGroupUntilRecoveryIsForced() {
-        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
-        scripted.runUnchecked(() -> {
-            runCopyAlone(api -> api.setRetention("earlier", 7, null));
-            startAllNodes();
-            assertThatThrownBy(this::assertGroupServes)
-                    .hasMessageContainingAll(WORKER + " has applied", "--force-recovery", "old copy");
-
-            stopAllNodes();
-            scripted.cluster.getLogGroup().forceRecovery();
             startAllNodes();
 
-            assertGroupServes();
+            assertGroupServes(scripted.cluster.getNode("worker-1"));
+            assertThatThrownBy(() -> assertGroupServes(worker))
+                    .hasMessageContainingAll(WORKER + " is set aside", "old copy");
+            assertThat(disk.getFiles().keySet()).containsAll(copyFiles);
+
+            worker.getMachine().cutPower();
+            disk.replaceFiles(Collections.emptySortedMap());
+            startAllNodes();
+            assertGroupServes(worker);
         });
     }
 
@@ -96,8 +86,7 @@ class RestoredMachineTest {
         listCoordinators().forEach(RestoredMachineTest::deleteMarkers);
     }
 
-    private void assertGroupServes() {
-        SimulatedNode worker = scripted.cluster.getNode(WORKER);
+    private void assertGroupServes(SimulatedNode worker) {
         scripted.client.callNode(worker, api -> api.setRetention("later", 5, null));
         assertThat(scripted.client.callNode(worker, ClusterApi::listDatasets))
                 .extracting(DatasetStatus::name)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.gngtree.api.AdoptionRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
@@ -87,6 +88,25 @@ final class ScriptedCluster {
 
     List<SimulatedNode> listHolders(Blob blob) {
         return blob.replicas().stream().map(cluster::getNode).toList();
+    }
+
+    /** Moves the running nodes to the cluster of the latest forced recovery, as {@code gngtree adopt} does. */
+    void adoptCluster() {
+        cluster.listNodes(node -> node.getMachine().getProcess().isAlive()).stream()
+                .map(node -> client.startTask(() -> adoptCluster(node)))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    void adoptCluster(SimulatedNode node) {
+        while (node.findApi() == null) {
+            client.sleep(Duration.ofMillis(100));
+        }
+        client.callNode(node, api -> {
+            api.adoptCluster(new AdoptionRequest(
+                    cluster.getLogGroup().getClusterId(), api.getNodeCluster().configuredId()));
+            return true;
+        });
     }
 
     /** Runs {@code scenario} once all nodes are ready, and then checks every digest, answer and label of its history. */

@@ -3,29 +3,29 @@ package org.gngtree.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The first command after a forced recovery. The lost commands may have issued version numbers, file ids and row ids
- * that clients still hold, so all of these continue in a range of their own.
+ * The first command after a restore or a forced recovery. The lost commands may have issued version numbers, file ids and row ids
+ * that clients still hold, so all of these continue in a range of their own. The command is repeated if a node
+ * that adopts the cluster has seen that range in another one.
  *
- * @param supersededEpochs the epochs whose loss the operator has accepted, in ascending order
+ * @param supersededEpochs the epochs that recoveries of release 0.4.0 have given up, in ascending order
+ * @param clusterId see {@link Epoch}; absent before format 6
  */
 @JsonIgnoreProperties("supersededOwners") // Written by release 0.4.0.
-public record BeginEpoch(long epoch, List<Long> supersededEpochs) implements Command {
+public record BeginEpoch(
+        long epoch, List<Long> supersededEpochs, @Nullable UUID clusterId) implements Command {
     /** Keeps the row ids of 2,800 epochs below 2^48, which is the limit for sorting them. */
     private static final long ROW_IDS_PER_EPOCH = 100_000_000_000L;
-
-    /** Returns whether {@code catalog} has applied a command of {@code epoch}. */
-    public static boolean hasBegun(Catalog catalog, long epoch) {
-        return catalog.lastId() / ReplicatedLog.TERMS_PER_EPOCH >= epoch;
-    }
 
     @Override
     public long applyTo(CatalogEditor editor) {
         Catalog base = editor.getBase();
-        if (hasBegun(base, epoch)) {
+        if (base.findEpoch().number() >= epoch) {
             return 0;
         }
         Stream<Long> inherited = Stream.concat(
@@ -37,7 +37,8 @@ public record BeginEpoch(long epoch, List<Long> supersededEpochs) implements Com
                 Stream.concat(supersededEpochs.stream(), inherited)
                         .distinct()
                         .sorted()
-                        .toList()));
+                        .toList(),
+                clusterId));
         for (Dataset dataset : base.datasets().values()) {
             editor.putDataset(
                     dataset.withInput(dataset.input().skipIds(epoch * ROW_IDS_PER_EPOCH, computeNumberFloor())));

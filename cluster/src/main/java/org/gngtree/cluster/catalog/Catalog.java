@@ -106,10 +106,14 @@ public record Catalog(
         orphanReports = TreePMap.fromSortedMap(Objects.requireNonNullElse(orphanReports, TreePMap.empty()));
     }
 
+    public Epoch findEpoch() {
+        return new Epoch(epochStart == null ? null : epochStart.clusterId(), lastId / ReplicatedLog.TERMS_PER_EPOCH);
+    }
+
     /** Returns a value that each restore and each forced recovery changes, and that is empty before the first. */
     public String findHistoryId() {
-        long epoch = lastId / ReplicatedLog.TERMS_PER_EPOCH;
-        return epoch == 0 ? "" : "epoch-" + epoch;
+        Epoch epoch = findEpoch();
+        return Objects.toString(epoch.clusterId(), epoch.number() == 0 ? "" : "epoch-" + epoch.number());
     }
 
     /** Returns the position of the last applied command. */
@@ -136,7 +140,7 @@ public record Catalog(
         return Optional.ofNullable(requiredRecovery).filter(recovery -> leaderEpoch <= recovery.epoch());
     }
 
-    /** Returns whether the operator has accepted the loss of {@code earlierEpoch}, as far as the catalog records that. */
+    /** Returns whether a recovery of release 0.4.0 or earlier has given up {@code earlierEpoch}, as far as the catalog records that. */
     public boolean supersedesEpoch(long earlierEpoch) {
         return earlierEpoch == 0
                 || epochStart == null

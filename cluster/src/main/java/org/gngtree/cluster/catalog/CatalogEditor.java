@@ -113,6 +113,7 @@ public final class CatalogEditor {
 
     void setEpochStart(BeginEpoch start) {
         epochStart = start;
+        lastId = Math.max(lastId, start.computeNumberFloor());
     }
 
     /** Returns a dataset without files. After a forced recovery, its generation exceeds that of any lost one of this name. */

@@ -1,38 +1,58 @@
 package org.gngtree.cluster.membership;
 
+import java.util.Objects;
+import java.util.UUID;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.catalog.HistoryPosition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last catalog revision that a node has applied.
  *
- * @param epoch the epoch of the leader that the node last followed; only a forced recovery raises it
- * @param unconfirmed whether no confirmed leader of that epoch has answered the node, so that its recovery may be abandoned
+ * @param epoch that of the catalog; after an adoption, the first one whose ids the node has not seen
+ * @param unconfirmed whether no confirmed leader has answered the node since it adopted its cluster
+ * @param workerCount the number of workers in the catalog, or 0 if it is unknown
  */
-public record AppliedRevision(long epoch, HistoryPosition position, boolean unconfirmed) {
-    public static final AppliedRevision NONE = new AppliedRevision(0, new HistoryPosition(0, 0));
+public record AppliedRevision(Epoch epoch, HistoryPosition position, boolean unconfirmed, int workerCount) {
+    public static final AppliedRevision NONE = new AppliedRevision(new Epoch(null, 0), new HistoryPosition(0, 0));
 
-    public AppliedRevision(long epoch, HistoryPosition position) {
-        this(epoch, position, false);
+    public AppliedRevision(Epoch epoch, HistoryPosition position) {
+        this(epoch, position, false, 0);
     }
 
-    /** {@code isConfirmed} states that the update came from a confirmed leader of {@code newEpoch}. */
-    AppliedRevision advanceTo(long newEpoch, HistoryPosition newPosition, boolean isConfirmed) {
-        return new AppliedRevision(newEpoch, newPosition, !isConfirmed && (unconfirmed || newEpoch != epoch));
+    AppliedRevision advanceTo(Catalog catalog) {
+        return new AppliedRevision(
+                catalog.findEpoch(),
+                catalog.findPosition(),
+                unconfirmed,
+                HistoryGuard.listWorkers(catalog).size());
     }
 
-    /** Returns whether the node gives up its epoch for a confirmed leader of {@code leaderEpoch}, even a lower one. */
-    boolean yieldsToEpoch(long leaderEpoch) {
-        return unconfirmed && leaderEpoch != epoch;
+    AppliedRevision withUnconfirmed(boolean isUnconfirmed) {
+        return new AppliedRevision(epoch, position, isUnconfirmed, workerCount);
     }
 
-    boolean hasSameRevision(AppliedRevision other) {
-        return epoch == other.epoch && position.equals(other.position);
+    /** Returns the state of this node before its first catalog of {@code clusterId}. */
+    AppliedRevision moveToCluster(@Nullable UUID clusterId) {
+        return Objects.equals(clusterId, epoch.clusterId())
+                ? this
+                : new AppliedRevision(
+                        new Epoch(clusterId, epoch.number() + (isEmpty() ? 0 : 1)), NONE.position, true, 0);
     }
 
-    /** Returns whether the node may adopt {@code catalog} from a leader of {@code leaderEpoch}. */
-    boolean permitsCatalog(long leaderEpoch, Catalog catalog) {
-        return (leaderEpoch > epoch && catalog.supersedesEpoch(epoch))
-                || (leaderEpoch >= epoch && catalog.includesPosition(position));
+    boolean isEmpty() {
+        return position.revision() == 0;
+    }
+
+    /** Returns whether the node may move to {@code catalog}. It may have missed a recovery of release 0.4.0 or earlier. */
+    boolean permitsCatalog(Catalog catalog) {
+        Epoch offered = catalog.findEpoch();
+        boolean isSuperseded = epoch.clusterId() == null
+                && offered.number() > epoch.number()
+                && catalog.supersedesEpoch(epoch.number());
+        return Objects.equals(offered.clusterId(), epoch.clusterId())
+                && offered.number() >= epoch.number()
+                && (isSuperseded || catalog.includesPosition(position));
     }
 }

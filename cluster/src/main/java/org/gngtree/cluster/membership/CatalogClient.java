@@ -100,9 +100,12 @@ public final class CatalogClient {
         return replica;
     }
 
-    /** Returns whether the replica has been current at some time since this node started. */
+    /** Returns whether the replica has been current at some time since this node started or adopted its cluster. */
     public boolean isSynchronized() {
-        return isSynchronized;
+        return isSynchronized
+                && Objects.equals(
+                        getCatalog().findEpoch().clusterId(),
+                        replica.getAppliedRevision().epoch().clusterId());
     }
 
     /** Records that a {@link QuorumRead} has given the replica every committed version. */
@@ -123,9 +126,14 @@ public final class CatalogClient {
     /** Returns whether the reply to the next heartbeat is at most {@code maxDelay} late. */
     public boolean hasLeaderContact(Duration maxDelay) {
         Long syncNanoTime = lastSyncNanoTime;
-        return isSynchronized
+        return isSynchronized()
                 && syncNanoTime != null
                 && !tasks.hasElapsed(syncNanoTime, getHeartbeatInterval().plus(maxDelay));
+    }
+
+    /** Searches for a leader, and returns whether one serves this node. */
+    boolean probeLeader() {
+        return Tasks.tryAction("Searching for a leader", () -> synchronize(false, null));
     }
 
     void recordPollingLeader(String address) {
@@ -157,7 +165,7 @@ public final class CatalogClient {
 
     /** Returns a catalog that includes every command committed before the call. */
     public Catalog readLatest() {
-        sharedSync.runUntil(() -> isSynchronized);
+        sharedSync.runUntil(() -> isSynchronized());
         String reason = synchronize(true, null).unconfirmedReason();
         if (reason != null) {
             throw new ApiException(ErrorCode.UNAVAILABLE, reason);
@@ -191,7 +199,7 @@ public final class CatalogClient {
 
     /** Applies {@code lookup} to the replica, and if it fails, to a later revision for which it succeeds, or to the latest one. */
     public <T> T lookUp(Function<Catalog, T> lookup) {
-        if (!isSynchronized) {
+        if (!isSynchronized()) {
             return lookup.apply(readLatest());
         }
         try {
@@ -307,7 +315,7 @@ public final class CatalogClient {
     }
 
     private Optional<Catalog> findCatalog(Predicate<Catalog> condition) {
-        return isSynchronized ? Optional.of(getCatalog()).filter(condition) : Optional.empty();
+        return isSynchronized() ? Optional.of(getCatalog()).filter(condition) : Optional.empty();
     }
 
     private static boolean isSuccessful(Function<Catalog, ?> lookup, Catalog catalog) {
@@ -340,7 +348,7 @@ public final class CatalogClient {
     }
 
     private void synchronizeWithHeartbeat() {
-        synchronize(!isSynchronized, unsentHeartbeat.getAndSet(null));
+        synchronize(!isSynchronized(), unsentHeartbeat.getAndSet(null));
     }
 
     private LeaderMethods.SyncReply synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {

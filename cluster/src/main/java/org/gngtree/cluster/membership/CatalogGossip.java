@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Tasks;
@@ -83,7 +84,7 @@ public final class CatalogGossip {
     /** Calls {@code method} at {@code address}, and applies the update in the reply, if any. */
     static FetchReply fetchUpdate(NodeContext node, String address, RpcMethod<FetchRequest, FetchReply> method) {
         CatalogReplica replica = node.catalogClient().getReplica();
-        long epoch = replica.getAppliedRevision().epoch();
+        Epoch epoch = replica.getAppliedRevision().epoch();
         Catalog requested = replica.getCatalog();
         var request = new FetchRequest(new AppliedRevision(epoch, requested.findPosition()), requested.historyHash());
         FetchReply reply = node.rpc().callAddress(address, method, request);

@@ -3,6 +3,7 @@ package org.gngtree.cluster.membership;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -13,13 +14,14 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogLog;
 import org.gngtree.cluster.catalog.CatalogUpdate;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.runtime.Tasks;
 
 /**
  * This node's copy of the catalog, which holds committed state only, but may lag. Thread-safe.
  *
  * <p>It lives in memory, so an old disk can never bring back an old catalog. Whether an update comes from the leader or from
- * a peer, it never moves to a history that lacks a revision which this node has applied, except after a forced recovery.
+ * a peer, it never moves to a history that lacks a revision which this node has applied, unless the node adopts another cluster.
  */
 final class CatalogReplica {
     /** Holds the publication of about 90,000 shards. */
@@ -34,8 +36,6 @@ final class CatalogReplica {
 
     /** Each snapshot that is being loaded takes as much memory as the catalog. */
     private final Semaphore snapshotPermit = new Semaphore(1, true);
-
-    private long epochChangeCount;
 
     CatalogReplica(HistoryMarker historyMarker, SnapshotTransfer transfer) {
         this.transfer = transfer;
@@ -59,9 +59,11 @@ final class CatalogReplica {
         return historyMarker.getHistory();
     }
 
-    /** Returns the catalog, unless it belongs to another epoch than {@code epoch}. */
-    synchronized Optional<Catalog> findCatalog(long epoch) {
-        return epoch == getAppliedRevision().epoch() ? Optional.of(getCatalog()) : Optional.empty();
+    /** Returns the catalog, unless it belongs to another history than {@code epoch}. */
+    synchronized Optional<Catalog> findCatalog(Epoch epoch) {
+        return Optional.of(getCatalog())
+                .filter(catalog -> epoch.hasSameHistory(catalog.findEpoch())
+                        && epoch.hasSameHistory(getAppliedRevision().epoch()));
     }
 
     /** Runs {@code task} while no snapshot is being loaded, so that it may use the memory of one. */
@@ -74,12 +76,12 @@ final class CatalogReplica {
     }
 
     /** Applies an update from a node of {@code epoch}. Others may have been applied since it was requested for {@code requested}. */
-    void applyUpdate(long epoch, CatalogUpdate offered, Catalog requested) {
+    void applyUpdate(Epoch epoch, CatalogUpdate offered, Catalog requested) {
         applyUpdate(epoch, offered, requested, false);
     }
 
     /** Like the other overload; {@code isConfirmed} states that the sender is a leader with a confirmed history. */
-    void applyUpdate(long epoch, CatalogUpdate offered, Catalog requested, boolean isConfirmed) {
+    void applyUpdate(Epoch epoch, CatalogUpdate offered, Catalog requested, boolean isConfirmed) {
         if (offered.snapshot() == null) {
             installUpdate(epoch, requested, offered, isConfirmed);
             return;
@@ -94,7 +96,7 @@ final class CatalogReplica {
     }
 
     /** Moves to {@code committed}, a catalog of {@code epoch}, unless the replica has reached it. */
-    void adoptCatalog(long epoch, Catalog committed) {
+    void adoptCatalog(Epoch epoch, Catalog committed) {
         installUpdate(epoch, committed, new CatalogUpdate(null, committed.revision(), List.of()), false);
     }
 
@@ -106,50 +108,63 @@ final class CatalogReplica {
         var _ = getAppliedRevision();
         synchronized (this) {
             AppliedRevision applied = getAppliedRevision();
-            if (applied.epoch() != committed.epoch()
-                    && (applied.epoch() > committed.epoch() || getCatalog().revision() > 0)) {
+            if (!applied.epoch().hasSameHistory(committed.epoch())
+                    && !(applied.equals(AppliedRevision.NONE)
+                            && committed.epoch().clusterId() == null)) {
                 return false;
             }
-            if (applied.epoch() < committed.epoch()
-                    || applied.position().revision() < committed.position().revision()) {
-                historyMarker.setHistory(applied.advanceTo(committed.epoch(), committed.position(), false));
+            if (applied.position().revision() < committed.position().revision()) {
+                historyMarker.setHistory(committed.withUnconfirmed(applied.unconfirmed()));
             }
         }
         historyMarker.flushHistory(SAVE_TIMEOUT);
         return historyMarker.hasSaved(committed);
     }
 
-    private synchronized boolean includesUpdate(long epoch, CatalogUpdate update) {
-        return epoch == getAppliedRevision().epoch()
-                && update.findEndRevision() <= getCatalog().revision();
+    /** Refuses every catalog of another cluster from now on. Returns whether {@code clusterId} is on the disk. */
+    boolean moveToCluster(UUID clusterId) {
+        var _ = getAppliedRevision();
+        AppliedRevision moved;
+        synchronized (this) {
+            moved = getAppliedRevision().moveToCluster(clusterId);
+            historyMarker.setHistory(moved);
+        }
+        historyMarker.flushHistory(SAVE_TIMEOUT);
+        return historyMarker.hasSaved(moved);
     }
 
-    private synchronized void installUpdate(long epoch, Catalog base, CatalogUpdate update, boolean isConfirmed) {
-        AppliedRevision applied = getAppliedRevision();
+    private boolean includesUpdate(Epoch epoch, CatalogUpdate update) {
+        return findCatalog(epoch)
+                .filter(catalog -> update.findEndRevision() <= catalog.revision())
+                .isPresent();
+    }
+
+    private synchronized void installUpdate(Epoch epoch, Catalog base, CatalogUpdate update, boolean isConfirmed) {
+        AppliedRevision applied =
+                getAppliedRevision().withUnconfirmed(getAppliedRevision().unconfirmed() && !isConfirmed);
         if (includesUpdate(epoch, update)) {
-            historyMarker.setHistory(applied.advanceTo(epoch, applied.position(), isConfirmed));
+            historyMarker.setHistory(applied);
             return;
         }
         Catalog updated = update.applyEntries(base);
-        if (!applied.permitsCatalog(epoch, updated) && !(isConfirmed && applied.yieldsToEpoch(epoch))) {
+        if (!applied.permitsCatalog(updated)) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
                     "the received catalog lacks revision " + applied.position().revision() + " of epoch "
-                            + applied.epoch());
+                            + applied.epoch().number());
         }
-        historyMarker.setHistory(applied.advanceTo(epoch, updated.findPosition(), isConfirmed));
-        epochChangeCount += epoch == applied.epoch() ? 0 : 1;
+        historyMarker.setHistory(applied.advanceTo(updated));
         listeners.forEach(listener -> listener.accept(updated));
         log.recordUpdate(base, update, updated);
     }
 
     /** Returns the update for a peer that has {@code applied} with {@code historyHash}, if it lags and may adopt this catalog. */
     Optional<EpochUpdate> createUpdate(AppliedRevision applied, long historyHash) {
-        long changeCount = getEpochChangeCount();
+
         return findOfferedEpoch(applied).flatMap(epoch -> {
             CatalogUpdate update = log.createUpdate(applied.position().revision(), historyHash, transfer::runCodec);
-            // The replica may have left the epoch in the meantime, and even returned to it.
-            return changeCount == getEpochChangeCount()
+            // The replica may have left that history in the meantime.
+            return findCatalog(epoch).isPresent()
                     ? Optional.of(new EpochUpdate(epoch, transfer.offerUpdate(update)))
                     : Optional.empty();
         });
@@ -161,16 +176,12 @@ final class CatalogReplica {
                 && log.needsSnapshot(applied.position().revision(), historyHash);
     }
 
-    private synchronized long getEpochChangeCount() {
-        return epochChangeCount;
+    private Optional<Epoch> findOfferedEpoch(AppliedRevision applied) {
+        return Optional.of(getCatalog())
+                .filter(catalog ->
+                        !catalog.findPosition().equals(applied.position()) && applied.permitsCatalog(catalog))
+                .map(Catalog::findEpoch);
     }
 
-    private synchronized Optional<Long> findOfferedEpoch(AppliedRevision applied) {
-        AppliedRevision own = getAppliedRevision();
-        return own.hasSameRevision(applied) || !applied.permitsCatalog(own.epoch(), getCatalog())
-                ? Optional.empty()
-                : Optional.of(own.epoch());
-    }
-
-    record EpochUpdate(long epoch, CatalogUpdate update) {}
+    record EpochUpdate(Epoch epoch, CatalogUpdate update) {}
 }

@@ -2,15 +2,16 @@ package org.gngtree.cluster.membership;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -20,7 +21,8 @@ import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.RequireRecovery;
 import org.gngtree.cluster.config.NodeDescriptor;
-import org.gngtree.cluster.runtime.SharedAction;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,45 +40,34 @@ final class HistoryGuard {
     private static final Duration LEADER_DISCOVERY_DELAY = Duration.ofSeconds(2);
 
     private final String leaderName;
-    private final long epoch;
+
     private final Supplier<Catalog> catalog;
     private final Runnable readBarrier;
     private final Consumer<Command> committer;
-    private final SharedAction epochStart;
-    private final SharedAction epochExport;
+    private final @Nullable UUID clusterId;
+    private final long firstEpoch;
+    private final Semaphore epochPermit = new Semaphore(1, true);
     private final Set<String> uncheckedMembers = ConcurrentHashMap.newKeySet();
-    /** The members that are in another, unconfirmed epoch, and so cannot confirm this one. */
-    private final Set<String> conflictingMembers = ConcurrentHashMap.newKeySet();
 
+    private final Set<String> setAsideMembers = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> memberCheck;
     private final AtomicBoolean isLossLogged = new AtomicBoolean();
     private final AtomicBoolean isWaitLogged = new AtomicBoolean();
     private volatile boolean isConfirmed;
 
-    /** The superseded epochs that the consensus group is known to have stored. */
-    private volatile Set<Long> exportedEpochs;
-
     HistoryGuard(
             NodeContext node,
-            long epoch,
-            Set<Long> supersededEpochs,
-            Consumer<Set<Long>> supersededEpochWriter,
+            long termEpoch,
             Supplier<Catalog> catalog,
             Runnable readBarrier,
             Consumer<Command> committer) {
         this.leaderName = node.getName();
-        this.epoch = epoch;
+
         this.catalog = catalog;
         this.readBarrier = readBarrier;
         this.committer = committer;
-        epochStart = new SharedAction(() -> committer.accept(
-                new BeginEpoch(epoch, supersededEpochs.stream().sorted().toList())));
-        exportedEpochs = supersededEpochs;
-        epochExport = new SharedAction(() -> {
-            Set<Long> epochs = listSupersededEpochs();
-            supersededEpochWriter.accept(epochs);
-            exportedEpochs = epochs;
-        });
+        clusterId = node.identity().findRecoveredId();
+        firstEpoch = Math.max(termEpoch, selectEpoch(catalog.get(), clusterId));
         logLoss();
         isConfirmed = node.catalogClient().hasFollowedConfirmedLeader();
         if (!isConfirmed) {
@@ -91,13 +82,17 @@ final class HistoryGuard {
 
     /** Returns once {@code request} may be served, or throws. */
     void admitRequest(LeaderRequest<?> request) {
-        beginEpoch();
         AppliedRevision applied = request.applied();
+        // A node that has just adopted this cluster may hold files with ids of the present epoch.
+        beginEpoch(
+                applied.isEmpty() && clusterId != null
+                        ? Math.max(firstEpoch, applied.epoch().number())
+                        : firstEpoch);
         // A sender that is ahead has heard from a newer leader, unless the barrier proves that there is none.
-        if (!applied.permitsCatalog(epoch, catalog.get())) {
+        if (!applied.permitsCatalog(catalog.get())) {
             readBarrier.run();
-            if (!applied.permitsCatalog(epoch, catalog.get()) && !overridesEpoch(request.sender(), applied)) {
-                checkCoordinatorEpoch(request.sender(), applied);
+            if (!applied.permitsCatalog(catalog.get())) {
+                checkNotSetAside(request.sender(), applied);
                 recordLoss(request.sender(), applied);
             }
         }
@@ -111,9 +106,13 @@ final class HistoryGuard {
 
     /** Returns once a command may be appended, or throws. */
     void admitCommand() {
-        beginEpoch();
+        beginEpoch(firstEpoch);
         memberCheck.join();
         checkHistoryIntact();
+        checkConfirmed();
+    }
+
+    private void checkConfirmed() {
         findUnconfirmedReason().ifPresent(reason -> {
             throw new ApiException(ErrorCode.UNAVAILABLE, reason);
         });
@@ -124,7 +123,7 @@ final class HistoryGuard {
         if (isConfirmed) {
             return Optional.empty();
         }
-        List<String> workers = listWorkers();
+        List<String> workers = listWorkers(catalog.get());
         List<String> silentWorkers =
                 workers.stream().filter(uncheckedMembers::contains).toList();
         if (2 * silentWorkers.size() <= workers.size()) {
@@ -156,82 +155,85 @@ final class HistoryGuard {
         });
     }
 
-    private List<String> listWorkers() {
-        return catalog.get().members().values().stream()
+    static List<String> listWorkers(Catalog catalog) {
+        return catalog.members().values().stream()
                 .map(Member::descriptor)
                 .filter(descriptor -> descriptor.role() == NodeRole.WORKER)
                 .map(NodeDescriptor::name)
                 .toList();
     }
 
-    /**
-     * Returns whether the sender gives up its epoch for this one. A node that has heard no confirmed leader of its epoch is
-     * no evidence that the epoch has acknowledged commands, but a majority of the workers may be. Throws while it is open
-     * which side has that majority.
-     */
-    private boolean overridesEpoch(String sender, AppliedRevision applied) {
-        if (!applied.yieldsToEpoch(epoch)) {
-            return false;
-        }
-        Optional<String> reason = findUnconfirmedReason();
-        if (reason.isEmpty()) {
-            return true;
-        }
-        conflictingMembers.add(sender);
-        List<String> workers = listWorkers();
-        if (2 * workers.stream().filter(conflictingMembers::contains).count() <= workers.size()) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, reason.get());
-        }
-        return false;
+    /** Returns the epoch of {@code catalog} or, if that stems from another cluster, one above all that it knows. */
+    private static long selectEpoch(Catalog catalog, @Nullable UUID clusterId) {
+        long epoch = catalog.findEpoch().number();
+        return Objects.equals(catalog.findEpoch().clusterId(), clusterId)
+                ? epoch
+                : catalog.findRequiredRecovery(epoch)
+                                .map(RequireRecovery::epoch)
+                                .orElse(epoch)
+                        + 1;
     }
 
-    private void beginEpoch() {
+    private void beginEpoch(long epoch) {
         checkHistoryIntact();
-        epochStart.runUntil(() -> BeginEpoch.hasBegun(catalog.get(), epoch));
-        // The catalog also supersedes an epoch that only a node has reported. The coordinators of that epoch must
-        // rejoin too.
-        epochExport.runUntil(() -> exportedEpochs.containsAll(listSupersededEpochs()));
+        if (getEpoch() < epoch) {
+            Tasks.runWithPermit(epochPermit, () -> {
+                if (getEpoch() < epoch) {
+                    committer.accept(new BeginEpoch(epoch, List.of(getEpoch()), clusterId));
+                }
+                return true;
+            });
+        }
     }
 
-    private Set<Long> listSupersededEpochs() {
-        return Stream.ofNullable(catalog.get().epochStart())
-                .flatMap(start -> start.supersededEpochs().stream())
-                .filter(superseded -> superseded > 0)
-                .collect(Collectors.toSet());
+    private long getEpoch() {
+        return catalog.get().findEpoch().number();
     }
 
     private Optional<String> findLossMessage() {
-        return catalog.get().findRequiredRecovery(epoch).map(RequireRecovery::message);
+        return catalog.get()
+                .findRequiredRecovery(Math.max(firstEpoch, getEpoch()))
+                .map(RequireRecovery::message);
     }
 
     /**
-     * Another coordinator may have followed only itself, in an abandoned recovery. Its epoch has acknowledged commands only
-     * if half of the workers have followed it too, and those report the loss.
+     * Throws if the conflict stops only the sender. A history with at most half as many workers stems from an old copy of a few
+     * machines, provided that the other workers confirm this one. See journal/K178-restored-first-machine.md. A coordinator in
+     * another epoch has followed only itself, in a recovery of an earlier release.
      */
-    private void checkCoordinatorEpoch(String sender, AppliedRevision applied) {
-        Member member = catalog.get().members().get(sender);
-        if (applied.epoch() != epoch
-                && !sender.equals(leaderName)
-                && member != null
-                && member.descriptor().role() == NodeRole.COORDINATOR) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    "%s has followed the forced recovery of epoch %d, which conflicts with the leader's epoch %d"
-                            .formatted(sender, applied.epoch(), epoch));
+    private void checkNotSetAside(String sender, AppliedRevision applied) {
+        if (!Objects.equals(applied.epoch().clusterId(), clusterId)) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, sender + " has adopted another cluster");
+        }
+        Catalog current = catalog.get();
+        List<String> workers = listWorkers(current);
+        boolean isSmallCopy = applied.workerCount() > 0 && 2 * applied.workerCount() <= workers.size();
+        boolean isLoneCoordinator = current.members().containsKey(sender)
+                && !workers.contains(sender)
+                && !applied.epoch().hasSameHistory(current.findEpoch());
+        if ((isSmallCopy || isLoneCoordinator) && !sender.equals(leaderName)) {
+            checkConfirmed();
+            String message =
+                    ("%s is set aside, because it has run with an old copy of a coordinator and applied commands that this cluster lacks;"
+                                    + " move its data directory aside, and start it with an empty one")
+                            .formatted(sender);
+            if (setAsideMembers.add(sender)) {
+                LOG.warn(message);
+            }
+            throw new ApiException(ErrorCode.RECOVERY_REQUIRED, message);
         }
     }
 
     /** If the commit fails, the sender retries and thus reports the loss again. */
     private void recordLoss(String sender, AppliedRevision applied) {
-        long exceededEpoch = Math.max(epoch, applied.epoch());
         String message = "the coordinators have lost committed commands: " + sender + " has applied revision "
-                + applied.position().revision() + " of epoch " + applied.epoch() + ", which their log of epoch "
-                + epoch
-                + " lacks; restart them with their latest data directories, or accept the loss with 'gngtree coordinator"
-                + " --force-recovery', repeated until the epoch exceeds " + exceededEpoch + ". If " + sender
+                + applied.position().revision()
+                + ", which their log lacks; restart them with their latest data directories, or accept the loss with 'gngtree coordinator"
+                + " --force-recovery'. If " + sender
                 + " has instead run with an old copy of a coordinator, force the recovery on " + leaderName
                 + ", which loses only what that copy has committed";
-        committer.accept(new RequireRecovery(exceededEpoch, applied.epoch(), message));
+        long lostEpoch = applied.epoch().number();
+        committer.accept(new RequireRecovery(Math.max(getEpoch(), lostEpoch), lostEpoch, message));
         logLoss();
     }
 

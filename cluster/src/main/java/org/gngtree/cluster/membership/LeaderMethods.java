@@ -8,6 +8,7 @@ import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.Registration;
@@ -34,6 +35,9 @@ public final class LeaderMethods {
     public static final RpcMethod<LeaderRequest<RemovalRequest>, CommandResult> REMOVE_NODE =
             LeaderRequest.defineMethod("leader.remove-node", TIMEOUT, RemovalRequest.class, CommandResult.class);
 
+    public static final RpcMethod<LeaderRequest<String>, Boolean> ADD_VOTER =
+            LeaderRequest.defineMethod("leader.add-voter", TIMEOUT, String.class, Boolean.class);
+
     private LeaderMethods() {}
 
     /** An attempt to remove a node. */
@@ -59,7 +63,7 @@ public final class LeaderMethods {
      */
     public record SyncReply(
             CatalogUpdate update,
-            long epoch,
+            Epoch epoch,
             @Nullable Long transferId,
             Set<String> timedOutNodes,
             Set<String> slowNodes,

@@ -40,7 +40,7 @@ public final class Leadership {
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;
     private final long term;
-    private final long epoch;
+
     private final long leaderId;
     private final HistoryGuard historyGuard;
     private final FailureDetector failureDetector;
@@ -52,21 +52,19 @@ public final class Leadership {
     private final SharedAction commitRecord =
             new SharedAction(() -> appendEntry(new RecordCommit(getCatalog().findPosition())));
 
-    /** Keeps one attempt of a removal from being refused while another changes the consensus group. */
-    private final Semaphore removalPermit = new Semaphore(1, true);
+    /** Keeps one attempt of an addition or a removal from being refused while another changes the consensus group. */
+    private final Semaphore voterChangePermit = new Semaphore(1, true);
 
     public Leadership(NodeContext node, ReplicatedLog log, CatalogStateMachine stateMachine, long term) {
         this.node = node;
         this.log = log;
         this.stateMachine = stateMachine;
         this.term = term;
-        this.epoch = term / ReplicatedLog.TERMS_PER_EPOCH;
+
         this.leaderId = node.scheduler().getRandomLong() | 1;
         this.historyGuard = new HistoryGuard(
                 node,
-                epoch,
-                log.getSupersededEpochs(),
-                epochs -> awaitLog(log.addSupersededEpochs(epochs)),
+                term / ReplicatedLog.TERMS_PER_EPOCH,
                 stateMachine::getCatalog,
                 () -> awaitLog(log.awaitReadBarrier()),
                 command -> appendEntry(command).requireValue());
@@ -97,6 +95,10 @@ public final class Leadership {
         checkNotReplaced(request.sender(), request.generation());
         historyGuard.admitRequest(request);
         return request.body();
+    }
+
+    public List<String> listVoters() {
+        return log.listVoters().stream().sorted().toList();
     }
 
     /** Returns the committed catalog. */
@@ -164,7 +166,7 @@ public final class Leadership {
         Set<String> timedOutNodes = failureDetector.getTimedOutNodes();
         return new LeaderMethods.SyncReply(
                 update,
-                epoch,
+                getCatalog().findEpoch(),
                 transferId,
                 timedOutNodes,
                 speedTracker.addReport(request.speedReport(), getCatalog(), timedOutNodes),
@@ -205,12 +207,17 @@ public final class Leadership {
         return getCatalog().findPosition();
     }
 
+    public boolean addVoter(String name) {
+        return Tasks.runWithPermit(
+                voterChangePermit, () -> awaitLog(log.addMember(name).thenApply(_ -> true)));
+    }
+
     /**
      * Removes a node from the catalog, and from the consensus group if it is a coordinator. This also works in
      * an unconfirmed history, which would otherwise wait for lost workers for ever.
      */
     public CommandResult removeNode(LeaderMethods.RemovalRequest removal) {
-        return Tasks.runWithPermit(removalPermit, () -> {
+        return Tasks.runWithPermit(voterChangePermit, () -> {
             awaitLog(log.awaitReadBarrier());
             Catalog catalog = getCatalog();
             MemberCommands.RemoveNode command = removal.command();

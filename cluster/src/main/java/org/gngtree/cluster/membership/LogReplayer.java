@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.catalog.LogReplay;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ final class LogReplayer {
     }
 
     /** Moves the replica to at least {@code revision} of {@code epoch}, which is committed, unless {@code check} throws. */
-    void advanceReplica(long epoch, long revision, Consumer<Catalog> check) {
+    void advanceReplica(Epoch epoch, long revision, Consumer<Catalog> check) {
         replica.runWithSnapshotPermit(() -> {
             Catalog committed = replica.findCatalog(epoch)
                     .filter(current -> current.revision() >= revision)
@@ -69,7 +70,11 @@ final class LogReplayer {
     private <T> T replayLog(ReplicatedLog.StoredLog stored, Function<LogReplay, T> action) {
         Catalog applied = stateMachineCatalog.get();
         List<Catalog> loadedCatalogs = Stream.concat(
-                        replica.findCatalog(stored.lastTerm() / ReplicatedLog.TERMS_PER_EPOCH).stream(),
+                        replica
+                                .findCatalog(new Epoch(
+                                        replica.getAppliedRevision().epoch().clusterId(),
+                                        stored.lastTerm() / ReplicatedLog.TERMS_PER_EPOCH))
+                                .stream(),
                         Stream.of(applied))
                 .filter(catalog -> catalog.revision() > 0)
                 .toList();
@@ -92,8 +97,8 @@ final class LogReplayer {
 
     /** See {@link ReplicatedLog.StoredLog}. */
     record Summary(long lastTerm, long lastIndex, List<List<String>> voterSets, LogReplay.Outcome outcome) {
-        long computeEpoch() {
-            return lastTerm / ReplicatedLog.TERMS_PER_EPOCH;
+        Epoch computeEpoch() {
+            return outcome.outline().findEpoch();
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.membership;
 
+import java.util.Objects;
 import java.util.UUID;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -37,7 +38,7 @@ public record NodeContext(
                 settings.coordinatorAddresses(),
                 scheduler,
                 rpc,
-                new HistoryMarker(runtime.disk(), scheduler));
+                new HistoryMarker(runtime.disk(), scheduler, runtime.identity()));
         catalogClient.addListener(new CatalogMemory(self.role(), scheduler, memory)::chargeCatalog);
         return new NodeContext(
                 self,
@@ -63,7 +64,7 @@ public record NodeContext(
 
     /** Returns the id of the cluster whose history has {@code catalog}. */
     public UUID getClusterId(Catalog catalog) {
-        return identity.getClusterId();
+        return Objects.requireNonNullElse(catalog.findEpoch().clusterId(), identity.getConfiguredId());
     }
 
     /** Returns this node's replica of the catalog. */

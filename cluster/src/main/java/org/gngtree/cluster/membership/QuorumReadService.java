@@ -12,6 +12,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.LogReplay;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -75,7 +76,7 @@ public final class QuorumReadService {
         // No condition ends this early, so one whole run follows the start of the calling process.
         sharedRead.runUntil(() -> false);
         require(
-                request.applied().permitsCatalog(replica.getAppliedRevision().epoch(), replica.getCatalog()),
+                request.applied().permitsCatalog(replica.getCatalog()),
                 "the caller has applied a revision that the catalog lacks");
         return new CatalogGossip.FetchReply(
                 replica.createUpdate(request.applied(), request.historyHash()).orElse(null), false);
@@ -106,18 +107,23 @@ public final class QuorumReadService {
 
     private void adoptCommittedCatalog() {
         LogReplayer.Summary own = replayer.summarizeLog();
-        long epoch = own.computeEpoch();
+        Epoch epoch = own.computeEpoch();
         Catalog end = own.outcome().outline();
-        require(end.findRequiredRecovery(epoch).isEmpty(), "the coordinators have lost committed commands");
+        require(
+                own.lastTerm() / ReplicatedLog.TERMS_PER_EPOCH <= epoch.number()
+                        && node.getClusterId(end).equals(node.getClusterId()),
+                "its recovery has had no leader");
+        require(end.findRequiredRecovery(epoch.number()).isEmpty(), "the coordinators have lost committed commands");
         SortedMap<String, AppliedRevision> appliedByNode = callEach(
                 end.members().keySet(),
                 name -> node.rpc().callNode(end.requireMember(name).descriptor(), QuorumRead.GET_APPLIED, true));
         require(isMajority(appliedByNode.keySet(), end.members().keySet()), "no majority of the nodes is running");
         long appliedRevision = appliedByNode.values().stream()
-                .filter(applied -> applied.epoch() == epoch)
+                .filter(applied -> applied.epoch().hasSameHistory(epoch))
                 .mapToLong(applied -> applied.position().revision())
                 .max()
-                .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "no node has followed epoch " + epoch));
+                .orElseThrow(
+                        () -> new ApiException(ErrorCode.UNAVAILABLE, "no node has followed epoch " + epoch.number()));
 
         // A coordinator that answers no poll counts as dead, because its disk may hang.
         SortedMap<String, LogSummary> summaries = callEach(
@@ -133,17 +139,17 @@ public final class QuorumReadService {
             require(
                     summary.voterSets().stream().allMatch(voters -> isMajority(summaries.keySet(), voters)),
                     "no majority of the coordinators has an intact log");
-            require(summary.epoch() == epoch, "the logs of the coordinators belong to different epochs");
+            require(summary.epoch().hasSameHistory(epoch), "the logs of the coordinators belong to different epochs");
             committedRevision = Math.max(committedRevision, summary.committedRevision());
         }
-        Evidence evidence = new Evidence(epoch, committedRevision, appliedByNode, summaries);
+        Evidence evidence = new Evidence(committedRevision, appliedByNode, summaries);
         // A refusal is repeated every few seconds, so it must not take a replay.
         evidence.checkCatalog(replica.findCatalog(epoch)
                 .filter(current -> current.revision() >= evidence.committedRevision())
                 .orElse(end));
         replayer.advanceReplica(epoch, committedRevision, committed -> {
             evidence.checkCatalog(committed);
-            savePosition(new AppliedRevision(epoch, committed.findPosition()), end, summaries);
+            savePosition(AppliedRevision.NONE.advanceTo(committed), end, summaries);
         });
     }
 
@@ -189,7 +195,7 @@ public final class QuorumReadService {
 
     /** See {@link ReplicatedLog.StoredLog} and {@link LogReplay.Outcome}. */
     private record LogSummary(
-            long epoch, List<List<String>> voterSets, long committedRevision, HistoryPosition lastServable) {
+            Epoch epoch, List<List<String>> voterSets, long committedRevision, HistoryPosition lastServable) {
         static LogSummary fromReplay(LogReplayer.Summary summary) {
             LogReplay.Outcome outcome = summary.outcome();
             return new LogSummary(
@@ -199,14 +205,13 @@ public final class QuorumReadService {
 
     /** The replies of a majority of the nodes and of the voters, by name. */
     private record Evidence(
-            long epoch,
             long committedRevision,
             SortedMap<String, AppliedRevision> appliedByNode,
             SortedMap<String, LogSummary> summaries) {
         /** Throws unless the history of {@code catalog} has, up to {@code committedRevision}, all that a node may have served. */
         void checkCatalog(Catalog catalog) {
-            appliedByNode.forEach((name, applied) -> require(
-                    applied.permitsCatalog(epoch, catalog), "its log lacks a revision that " + name + " has applied"));
+            appliedByNode.forEach((name, applied) ->
+                    require(applied.permitsCatalog(catalog), "its log lacks a revision that " + name + " has applied"));
             summaries.forEach((name, summary) -> require(
                     summary.lastServable().revision() <= committedRevision
                             && catalog.includesPosition(summary.lastServable()),

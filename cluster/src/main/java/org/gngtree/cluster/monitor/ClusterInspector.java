@@ -61,7 +61,10 @@ public final class ClusterInspector {
                 nodes,
                 underReplicatedCount,
                 unavailableCount,
-                zoneViolationCount);
+                zoneViolationCount,
+                node.getClusterId(catalog),
+                catalog.findEpoch().computeIdFloor(),
+                leadership.listVoters());
     }
 
     /** Returns the nodes that still have neither sent a heartbeat in this term nor timed out. */

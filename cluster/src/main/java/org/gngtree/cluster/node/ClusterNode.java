@@ -17,6 +17,7 @@ import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.lease.LeaseRenewer;
 import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.CatalogGossip;
+import org.gngtree.cluster.membership.ClusterAdoption;
 import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.QuorumRead;
@@ -81,6 +82,7 @@ public final class ClusterNode {
     private final BuildRecorder recorder;
     private final @Nullable Coordinator coordinator;
     private final QuorumRead quorumRead;
+    private final ClusterAdoption adoption;
     private final QueryCounters queryCounters;
     private final ClusterApi api;
 
@@ -136,6 +138,7 @@ public final class ClusterNode {
         ClusterClock.registerHandler(node);
         new ThroughputProbe(node).registerHandlers(diskProbe::writeAndRead);
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
+        adoption = new ClusterAdoption(node, log);
         queryCounters = new QueryCounters(self.name());
         api = CompositeApi.combineImplementations(
                 new NodeImportApi(
@@ -149,6 +152,7 @@ public final class ClusterNode {
                 new NodeUpgradeApi(node),
                 new NodeBuildApi(node, readLease, profiler),
                 new NodeScheduleApi(node),
+                new NodeRecoveryApi(node, adoption),
                 orphanService,
                 new NodeMemberApi(node, readLease, new QueryStatisticsCollector(node, queryCounters), coordinator));
     }
@@ -189,6 +193,7 @@ public final class ClusterNode {
             quorumRead.start();
             new LeaseRenewer(node, readLease).start();
             startMaintenance("Detecting pauses", catalogReader::checkForPause);
+            startMaintenance("Joining a recovered cluster", adoption::joinEstablishedCluster);
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
             if (coordinator == null) {
                 startMaintenance("Recording versions", rows::recordVersions);

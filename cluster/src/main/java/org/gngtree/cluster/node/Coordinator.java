@@ -87,6 +87,7 @@ final class Coordinator {
         registerLeaderHandler(LeaderMethods.REGISTER, Leadership::registerNode);
         registerLeaderHandler(LeaderMethods.SUBMIT, Leadership::appendCommand);
         registerLeaderHandler(LeaderMethods.REMOVE_NODE, Leadership::removeNode);
+        registerLeaderHandler(LeaderMethods.ADD_VOTER, Leadership::addVoter);
         registerLeaderHandler(
                 Schedules.SET,
                 (leadership, request) -> leadership.appendCommand(request.createCommand(

@@ -1,13 +1,17 @@
 package org.gngtree.cluster.node;
 
 import java.util.List;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterStatus;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.MemberApi;
+import org.gngtree.api.NodeRole;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryStatistics;
 import org.gngtree.api.Release;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.CatalogClient;
@@ -90,5 +94,17 @@ final class NodeMemberApi implements MemberApi {
                         ClientRequest.create(WriteRequests.resolveRequestId(key), "remove-node", name),
                         new MemberCommands.RemoveNode(key, name),
                         abandonOrphanedFiles));
+    }
+
+    @Override
+    public void addNode(String name) {
+        Member member = catalogClient.readLatest().members().get(name);
+        // The error is retryable, because the node may be starting.
+        if (member == null || catalogClient.hasHeartbeatTimedOut(name)) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "no node named '" + name + "' is running in this cluster");
+        }
+        if (member.descriptor().role() == NodeRole.COORDINATOR) {
+            catalogClient.callLeader(LeaderMethods.ADD_VOTER, name);
+        }
     }
 }

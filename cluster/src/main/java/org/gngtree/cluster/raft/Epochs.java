@@ -3,8 +3,8 @@ package org.gngtree.cluster.raft;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 
 /**
- * Divides the terms into epochs. A forced recovery starts a new epoch, because logs of earlier epochs may hold
- * committed entries that the recovered log lacks. Terms keep increasing, so fencing by term stays valid.
+ * Divides the terms into epochs. A restore or a forced recovery starts a new one, whose first term is the floor of its
+ * ids. Up to release 0.4.0 a recovery kept the cluster id, so within one id a log supersedes those of lower epochs.
  */
 final class Epochs {
 
@@ -17,10 +17,5 @@ final class Epochs {
     /** Returns the term of the entry that a forced recovery appends. No leader has this term. */
     static long getFirstTerm(long epoch) {
         return epoch * ReplicatedLog.TERMS_PER_EPOCH;
-    }
-
-    /** Returns a higher epoch than {@code epoch}. No two members get the same one. */
-    static long getRecoveryEpoch(long epoch, int memberIndex, int memberCount) {
-        return epoch + 1 + Math.floorMod(memberIndex - epoch, memberCount);
     }
 }

@@ -5,9 +5,10 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.ratis.server.RaftServer;
@@ -28,11 +29,18 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private static final Duration INCOMING_POLL_DELAY = RatisLog.POLL_INTERVAL.multipliedBy(2);
 
     private final RatisOptions options;
-    private final MemberStorage storage;
+
     private final MemberGenerations generations;
     private final TermWriteProbe writeProbe;
     private final PeerPoller poller;
     private final Consumer<Throwable> failureHandler;
+
+    /** Keeps an adoption out of a poll, and guards {@link #hasSufficientPoll}. */
+    private final ReentrantLock pollLock = new ReentrantLock(true);
+
+    private boolean hasSufficientPoll;
+    private volatile boolean isAdopted;
+    private volatile MemberStorage storage;
     private volatile @Nullable RatisMember member;
     private volatile Runnable witnessNotification = () -> {};
 
@@ -41,6 +49,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
         this.options = options;
         this.failureHandler = failureHandler;
         storage = MemberStorage.openStorage(options, false);
+        LogRecovery.checkRecoveryCompleted(options, storage);
         generations = new MemberGenerations(options);
         writeProbe = new TermWriteProbe(StorageLayout.fromOptions(options));
         poller = new PeerPoller(options, peers, this, generations, writeProbe);
@@ -61,7 +70,14 @@ final class MemberStarter implements PeerPoller.LocalMember {
         }
         long reportNanos = System.nanoTime();
         do {
-            PollResult poll = fenceMissingVoters(claimName(poller.pollMembers()), stopSignal);
+            PollResult poll;
+            pollLock.lock();
+            try {
+                poll = fenceMissingVoters(claimName(poller.pollMembers()), stopSignal);
+                hasSufficientPoll = poll.isSufficient();
+            } finally {
+                pollLock.unlock();
+            }
             if (poll.isSufficient()) {
                 return poll;
             }
@@ -75,6 +91,28 @@ final class MemberStarter implements PeerPoller.LocalMember {
             }
         } while (!stopSignal.await(RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
         return null;
+    }
+
+    /** See {@link ReplicatedLog#adoptCluster}. */
+    boolean adoptCluster(UUID clusterId) throws IOException {
+        pollLock.lock();
+        try {
+            if (!clusterId.equals(getClusterId())) {
+                if (hasSufficientPoll || storage.getState().term() > 0) {
+                    return false;
+                }
+                moveStorage(clusterId);
+            }
+            isAdopted = true;
+            return true;
+        } finally {
+            pollLock.unlock();
+        }
+    }
+
+    private synchronized void moveStorage(UUID clusterId) throws IOException {
+        StorageLayout.fromOptions(options).moveToCluster(clusterId);
+        storage = MemberStorage.openStorage(options, false);
     }
 
     /**
@@ -124,10 +162,14 @@ final class MemberStarter implements PeerPoller.LocalMember {
         return poller.pollMembers();
     }
 
-    /** Only the logs show a removal by release 0.3.0 or earlier. A disk with a claim may instead be rejoining. */
+    /** Only the logs and the options of the voters show a removal by release 0.3.0 or earlier. A disk with a claim may instead be rejoining. */
     private void checkNotRemovedWithoutRecord(PollResult poll) throws IOException {
         NameClaim claim = generations.getClaim(options.name());
-        if (claim.isInitial() && getState().predatesRemoval(options.name(), poll.getBestState())) {
+        boolean isUnlisted = poll.getVoters().stream()
+                .allMatch(voter -> poller.findReply(voter)
+                        .filter(reply -> !reply.configuredNames().contains(options.name()))
+                        .isPresent());
+        if (claim.isInitial() && (isUnlisted || getState().predatesRemoval(options.name(), poll.getBestState()))) {
             throw new IOException(claim.describeReplacement(options.name(), claim.createRemoval(false)));
         }
     }
@@ -158,12 +200,20 @@ final class MemberStarter implements PeerPoller.LocalMember {
         }
         storage.raiseTerm(poll.getMaxTerm());
         storage.clearWitnesses();
+        if (!poll.getVoters().contains(options.name())) {
+            LOGGER.warn("{} is no voter until you run 'gngtree node add {}'", options.name(), options.name());
+        }
         RatisMember started = new RatisMember(
                 options, poll, stateMachine, poller::findMember, generations, selectElectionTimeout(), failureHandler);
         member = started;
         // Polls report the stored state until here, so no message may change the state earlier.
         started.getGate().setOpen(true);
         return started;
+    }
+
+    @Override
+    public UUID getClusterId() {
+        return storage.getLayout().getClusterId();
     }
 
     @Override
@@ -174,7 +224,13 @@ final class MemberStarter implements PeerPoller.LocalMember {
     @Override
     public MemberState getState() {
         RatisMember started = member;
-        return started == null ? storage.getState() : storage.addSupersededEpochs(started.getState());
+        if (started != null) {
+            return started.getState();
+        }
+        MemberState stored = storage.getState();
+        return isAdopted && stored.hasSoleVoter() && stored.integrity() == MemberState.Integrity.UNVERIFIED
+                ? stored.withIntegrity(MemberState.Integrity.VERIFIED)
+                : stored;
     }
 
     @Override
@@ -188,12 +244,12 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     @Override
     public void observePeer(PeerMessage message, boolean reconnected) {
-        recordEpoch(message.state());
+
         RatisMember started = member;
         if (findContradiction(message).isPresent()) {
             recordWitness(message);
-        } else if (started != null && !message.state().yieldsTo(getState())) {
-            started.observePeer(message, reconnected, name -> isRetiredBy(message, name));
+        } else if (started != null && reconnected && !message.state().isSetAsideBy(getState())) {
+            started.reconnectPeer(message.sender());
         }
     }
 
@@ -209,34 +265,6 @@ final class MemberStarter implements PeerPoller.LocalMember {
      */
     void notifyWitness() {
         witnessNotification.run();
-    }
-
-    Set<Long> getSupersededEpochs() {
-        return getState().supersededEpochs();
-    }
-
-    void addSupersededEpochs(Set<Long> epochs) {
-        recordEpoch(getState().withSupersededEpochs(epochs));
-    }
-
-    /**
-     * Returns whether the options of the sender, which omit the voter {@code name}, show that it is retired. Those of a
-     * former member, which has a log or a removal, or of a member that is older than the voter may predate the voter's addition.
-     */
-    private boolean isRetiredBy(PeerMessage message, String name) {
-        return poller.isUnresponsive(name)
-                && message.state().position().equals(LogPosition.EMPTY)
-                && !generations.getClaim(message.sender().name()).isRemoval()
-                && message.sender().generation() >= generations.getClaim(name).generation();
-    }
-
-    private void recordEpoch(MemberState state) {
-        try {
-            storage.recordEpoch(state);
-        } catch (IOException exception) {
-            reportFailure(exception);
-            throw new UncheckedIOException(exception);
-        }
     }
 
     /** Stores the sender's name, and then stops a started member. */
@@ -259,13 +287,13 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private Optional<String> findContradiction(PeerMessage message) {
         MemberState state = getState();
         String sender = message.sender().name();
-        return switch (state.judgePeer(options.name(), isStarted(), storage.getRecoveredPosition(), message.state())) {
-            case COMPATIBLE -> Optional.empty();
-            case SUPERSEDED ->
-                Optional.of("a forced recovery has superseded the log of %s, as %s reports; restart it"
-                        .formatted(options.name(), sender));
-            case CONFLICTING ->
-                Optional.of(PollResult.describeConflict(options.name(), state, sender, message.state()));
-        };
+        MemberState peer = message.state();
+        if (state.conflictsWith(peer) && !peer.isSetAsideBy(state)) {
+            return Optional.of(PollResult.describeConflict(options.name(), state, sender, peer));
+        }
+        return Epochs.getEpoch(peer.position().term()) > Epochs.getEpoch(state.term())
+                ? Optional.of("a forced recovery has superseded the log of %s, as %s reports; restart it"
+                        .formatted(options.name(), sender))
+                : Optional.empty();
     }
 }

@@ -10,10 +10,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.util.FileUtils;
 import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.core.data.CorruptDataException;
@@ -29,20 +26,12 @@ final class MemberStorage {
 
     private final RatisOptions options;
     private final StorageLayout layout;
-    private final RecordFile<KnownEpochs> epochFile;
-    private final RecordFile<LogPosition> recoveredPositionFile;
-    private final LogPosition recoveredPosition;
     private volatile MemberState state;
-    private volatile KnownEpochs knownEpochs;
 
-    private MemberStorage(RatisOptions options, StorageLayout layout, MemberState state) throws IOException {
+    private MemberStorage(RatisOptions options, StorageLayout layout, MemberState state) {
         this.options = options;
         this.layout = layout;
         this.state = state;
-        epochFile = new RecordFile<>(layout.getEpochFile(), KnownEpochs.class);
-        knownEpochs = epochFile.readValue().orElse(KnownEpochs.NONE);
-        recoveredPositionFile = new RecordFile<>(layout.getRecoveredPositionFile(), LogPosition.class);
-        recoveredPosition = recoveredPositionFile.readValue().orElse(state.position());
     }
 
     /**
@@ -80,6 +69,7 @@ final class MemberStorage {
                 && flushedIndex > scan.getPosition().index();
         if (allowLoss) {
             checkNoOverlap(options, readOverlappingNames(layout));
+            checkNoOverlap(options, SegmentFile.listStaleOpenSegments(layout.getLogDirectory()));
         }
         if (scan.damaged() || lacksFlushedEntry) {
             boolean isSoleMember = voters.size() <= 1 && options.members().size() == 1;
@@ -98,6 +88,11 @@ final class MemberStorage {
             copyToBackup(layout);
             writeDamageMarker(layout, scan.overlappingNames());
         }
+        // A recovered cluster began with a log, so its empty members must never form a new group.
+        if (scan.getPosition().equals(LogPosition.EMPTY)
+                && !layout.getClusterId().equals(options.clusterId())) {
+            writeDamageMarker(layout, List.of());
+        }
         Integrity integrity = readIntegrity(layout, scan.getPosition());
         long term = readTerm(layout, scan.getPosition().term());
         MemberStorage storage = new MemberStorage(
@@ -110,33 +105,19 @@ final class MemberStorage {
                         listNames(scan.getConfiguration().getOldPeersList()),
                         integrity,
                         appliedRanges,
-                        readLines(layout.getWitnessFile()),
-                        Set.of(),
-                        false));
-        if (!Files.exists(layout.getEpochFile())) {
-            storage.storeEpochs(KnownEpochs.inferFromLog(Epochs.getEpoch(term), scan.findLastLeaderEpoch()));
-        }
+                        readLines(layout.getWitnessFile())));
+
         storage.retainFiles(scan);
         FlushMarker.writeFile(layout.getFlushMarkerFile(), scan.getPosition().index());
         return storage;
     }
 
     MemberState getState() {
-        return addSupersededEpochs(state);
+        return state;
     }
 
-    /** Returns the highest position that the latest forced recovery expects in the logs that it supersedes. */
-    LogPosition getRecoveredPosition() {
-        return recoveredPosition;
-    }
-
-    MemberState addSupersededEpochs(MemberState localState) {
-        return localState.withSupersededEpochs(knownEpochs.getSupersededEpochs(Epochs.getEpoch(localState.term())));
-    }
-
-    /** Durably adds the epoch of {@code memberState} to the known ones. It may be called while Ratis is running. */
-    synchronized void recordEpoch(MemberState memberState) throws IOException {
-        storeEpochs(knownEpochs.withEpoch(Epochs.getEpoch(memberState.term()), memberState.supersededEpochs()));
+    StorageLayout getLayout() {
+        return layout;
     }
 
     void raiseTerm(long term) throws IOException {
@@ -184,47 +165,7 @@ final class MemberStorage {
         DurableFiles.createDirectories(layout.getSnapshotDirectory());
         retainFiles(new StorageScan(null, List.of(), false, List.of()));
         state = new MemberState(
-                state.term(),
-                LogPosition.EMPTY,
-                List.of(),
-                List.of(),
-                state.integrity(),
-                List.of(),
-                state.witnesses(),
-                Set.of(),
-                false);
-    }
-
-    /**
-     * Starts a new epoch whose first entry makes this member the only voter, and returns the term of that entry. The
-     * storage must be opened again.
-     */
-    long appendRecoveryEntry() throws IOException {
-        List<String> names = options.getMemberNames();
-        storeEpochs(knownEpochs.withRecovery(state.term(), names.indexOf(options.name()), names.size()));
-        long term = Epochs.getFirstTerm(knownEpochs.findHighestEpoch());
-        // After a conflict, the operator chooses a history whatever its length.
-        recoveredPositionFile.writeValue(state.witnesses().isEmpty() ? state.position() : new LogPosition(term, 0));
-        RaftPeer voter = RatisSettings.createPeer(options.getLocalMember());
-        SegmentFile.writeFile(
-                layout.getLogDirectory(),
-                LogEntryProto.newBuilder()
-                        .setTerm(term)
-                        .setIndex(state.position().index() + 1)
-                        .setConfigurationEntry(
-                                RaftConfigurationProto.newBuilder().addPeers(voter.getRaftPeerProto()))
-                        .build());
-        Files.deleteIfExists(layout.getDamageMarkerFile());
-        clearWitnesses();
-        RecoveryPermit.writePermit(layout);
-        return term;
-    }
-
-    private void storeEpochs(KnownEpochs epochs) throws IOException {
-        if (!epochs.equals(knownEpochs)) {
-            epochFile.writeValue(epochs);
-            knownEpochs = epochs;
-        }
+                state.term(), LogPosition.EMPTY, List.of(), List.of(), state.integrity(), List.of(), state.witnesses());
     }
 
     /** Deletes everything but the scanned log, and regenerates the files that Ratis stores without a checksum. */
@@ -266,7 +207,7 @@ final class MemberStorage {
     private static void checkNoOverlap(RatisOptions options, List<String> overlappingNames) throws IOException {
         if (!overlappingNames.isEmpty()) {
             throw new CorruptDataException(
-                    "the Raft log in %s mixes two copies: the segments %s have the same first index; erase the data directory and restore it again. If the backup itself has both files, omit each log_inprogress_N for which it has a log_N-M, which selects the newer copy"
+                    "the Raft log in %s mixes two copies: later segments overlap or follow %s; use one copy in an empty data directory, or delete each log_inprogress_N but the last, which selects the newer copy"
                             .formatted(options.directory(), overlappingNames));
         }
     }
@@ -288,14 +229,14 @@ final class MemberStorage {
         if (!position.equals(LogPosition.EMPTY)) {
             Files.deleteIfExists(layout.getBootstrapMarkerFile());
         }
-        boolean hasPermit = RecoveryPermit.consumePermit(layout);
+
         if (Files.exists(layout.getDamageMarkerFile())) {
             return Integrity.DAMAGED;
         }
         if (Files.exists(layout.getBootstrapMarkerFile())) {
             return Integrity.BOOTSTRAPPING;
         }
-        return hasPermit ? Integrity.VERIFIED : Integrity.UNVERIFIED;
+        return Integrity.UNVERIFIED;
     }
 
     private static List<String> readLines(Path file) throws IOException {

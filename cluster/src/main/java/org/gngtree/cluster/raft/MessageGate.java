@@ -165,8 +165,8 @@ final class MessageGate {
                 raiseTerm(request.getCandidateTerm());
                 synchronizer.syncTermFile();
             }
-            // Candidates ignore a voter that reports an empty log, but the floor has made its vote safe. A removed
-            // member is added again instead of being shut down.
+            // Candidates ignore a voter that reports an empty log, but the floor has made its vote safe. A member
+            // that is no voter waits for its addition instead of being shut down.
             return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
         } finally {
             messageLock.unlock();
@@ -295,7 +295,12 @@ final class MessageGate {
         if (!destination.equals(name)) {
             throw new IOException(name + " received a message for " + destination);
         }
-        return getDivision(term);
+        RaftServer.Division division = getDivision(term);
+        if (!ProtoUtils.toRaftGroupId(header.getRaftGroupId())
+                .equals(division.getMemberId().getGroupId())) {
+            throw new IOException(name + " received a message from another cluster");
+        }
+        return division;
     }
 
     private RaftServer.Division getDivision(long term) throws IOException {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,6 +68,11 @@ final class PeerPoller {
     boolean isUnresponsive(String name) {
         Map<String, PeerMessage> replies = latestReplies;
         return replies != null && !name.equals(options.name()) && !replies.containsKey(name);
+    }
+
+    /** Returns the reply of {@code name} to the latest poll. */
+    Optional<PeerMessage> findReply(String name) {
+        return Optional.ofNullable(latestReplies).map(replies -> replies.get(name));
     }
 
     /** Returns the slowest durable write of a term among the members of the latest poll. */
@@ -154,7 +160,7 @@ final class PeerPoller {
     }
 
     byte[] answerRequest(byte[] bytes) throws IOException {
-        PeerMessage request = PeerMessage.fromBytes(bytes, options.clusterId());
+        PeerMessage request = PeerMessage.fromBytes(bytes, localMember.getClusterId());
         if (request.sender().name().equals(options.name())) {
             throw new IOException("received a poll from another coordinator named " + options.name());
         }
@@ -166,7 +172,7 @@ final class PeerPoller {
     }
 
     private PeerMessage acceptReply(Member destination, byte[] bytes, long minTerm) {
-        PeerMessage reply = PeerMessage.fromBytes(bytes, options.clusterId());
+        PeerMessage reply = PeerMessage.fromBytes(bytes, localMember.getClusterId());
         if (!reply.sender().name().equals(destination.name()) || reply.state().term() < minTerm) {
             throw new IllegalStateException("reply is from %s in term %d; expected %s in term %d or later"
                     .formatted(reply.sender().name(), reply.state().term(), destination.name(), minTerm));
@@ -197,7 +203,7 @@ final class PeerPoller {
     private byte[] createMessage(long minTerm) {
         return new PeerMessage(
                         PeerMessage.FORMAT_VERSION,
-                        options.clusterId(),
+                        localMember.getClusterId(),
                         options.getLocalMember(),
                         generations.getIncarnation(),
                         localMember.isStarted(),
@@ -211,6 +217,8 @@ final class PeerPoller {
 
     /** This process's member. */
     interface LocalMember {
+        UUID getClusterId();
+
         boolean isStarted();
 
         MemberState getState();

@@ -16,7 +16,7 @@ import org.gngtree.cluster.raft.MemberState.Integrity;
  * functions of those states.
  *
  * @param localName the polling member
- * @param states another member that {@link MemberState#yieldsTo yields} is listed as {@link MemberState#LOST}
+ * @param states another member that is {@link MemberState#isSetAsideBy set aside} is listed as {@link MemberState#LOST}
  * @param configuredNames the members in the options, except those removed for good; they form the group while every log is empty
  */
 record PollResult(String localName, Map<String, MemberState> states, List<String> configuredNames) {
@@ -26,7 +26,7 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
     static PollResult fromReplies(String localName, Map<String, MemberState> replies, List<String> configuredNames) {
         Map<String, MemberState> states = new TreeMap<>(replies);
         states.replaceAll((name, state) ->
-                !name.equals(localName) && replies.values().stream().anyMatch(state::yieldsTo)
+                !name.equals(localName) && replies.values().stream().anyMatch(state::isSetAsideBy)
                         ? MemberState.LOST
                         : state);
         return new PollResult(localName, states, configuredNames);
@@ -34,8 +34,8 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
 
     /** Returns the operator's steps for the conflict between the members {@code name} and {@code otherName}. */
     static String describeConflict(String name, MemberState state, String otherName, MemberState otherState) {
-        return state.yieldsTo(otherState)
-                ? ("the history of %s, which stems from an old copy or an abandoned forced recovery, conflicts with"
+        return state.isSetAsideBy(otherState)
+                ? ("the history of %s, which stems from an old copy, conflicts with"
                                 + " that of %s. To rejoin, start %1$s with an empty data directory and the current"
                                 + " cluster.json. To keep its history instead, stop all coordinators and run 'gngtree"
                                 + " coordinator --force-recovery' on it")
@@ -117,7 +117,7 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
 
     private Optional<String> findConflict() {
         List<String> names = states.keySet().stream()
-                .filter(name -> !getBestState().supersedesEpochOf(getState(name)))
+                .filter(name -> !isSuperseded(getState(name)))
                 .sorted(Comparator.comparing(name -> !name.equals(localName)))
                 .toList();
         return names.stream()
@@ -127,7 +127,6 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
                 .findFirst();
     }
 
-    /** No member discards its log for a recovery that may still turn out to be abandoned. */
     private Optional<String> checkEpoch() {
         MemberState best = getBestState();
         if (Epochs.getEpoch(getMaxTerm()) > Epochs.getEpoch(best.position().term())) {
@@ -135,9 +134,7 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
                     "no coordinator with the log of the latest forced recovery has replied. Start one or, if they are lost, "
                             + FORCED_RECOVERY_STEP);
         }
-        return best.hasUnusedRecovery() && !best.voters().contains(localName)
-                ? Optional.of(best.voters().getFirst() + " must lead first, because a recovery was forced on it")
-                : Optional.empty();
+        return Optional.empty();
     }
 
     /** The absence of a witness resolves nothing: only its reply or a log of a later epoch does. */
@@ -169,7 +166,8 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
         if (soleVoter != null
                 && soleVoter.integrity() != Integrity.VERIFIED
                 && !states.keySet().containsAll(configuredNames)) {
-            return checkReplies(configuredNames, configuredNames.size());
+            return checkReplies(configuredNames, configuredNames.size())
+                    .map(obstacle -> obstacle + ". After a restore or a forced recovery, run 'gngtree adopt' instead");
         }
         // The replies must intersect every commit quorum in one member more than there are stale disks.
         return checkReplies(voters, Math.min(voters.size(), majorityCount + Math.max(1, lostNames.size())));

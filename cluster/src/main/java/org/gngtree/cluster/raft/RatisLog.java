@@ -3,12 +3,11 @@ package org.gngtree.cluster.raft;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.gngtree.cluster.membership.Peers;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * The replicated log on Apache Ratis. Acknowledged commands survive any crashes, together with one disk that comes
  * back empty, damaged or as an old copy.
  *
- * <p>A member starts once a majority plus one of the group, at most all of it, has reported its state. A running
- * coordinator that is not in the group is added by the leader, unless it was removed. All timeouts use the monotonic clock.
+ * <p>A member starts once a majority plus one of the group, at most all of it, has reported its state. Only
+ * {@link #addMember} adds a voter. All timeouts use the monotonic clock.
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisLog.class);
@@ -55,32 +55,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         this.options = options;
     }
 
-    /**
-     * The operator's override for a group that cannot reach its quorum any more: makes this stopped coordinator the
-     * only voter, with the log that it has. Other coordinators discard their logs and join when they start. Commands
-     * that are not in this coordinator's log are lost. Only its next start, within {@link RecoveryPermit#LIFETIME},
-     * proceeds without the other coordinators. The call that first finds the log damaged fails if there are other voters,
-     * since the operator chose this coordinator without that knowledge.
-     */
-    public static RecoveryResult forceRecovery(RatisOptions options) throws IOException {
-        boolean isDamageKnown = Files.exists(StorageLayout.fromOptions(options).getDamageMarkerFile());
-        MemberStorage storage = MemberStorage.openStorage(options, true);
-        MemberState state = storage.getState();
-        LogPosition position = state.position();
-        if (position.equals(LogPosition.EMPTY)) {
-            throw new IOException("the Raft log in " + options.directory()
-                    + " is empty; force the recovery on a coordinator that has data");
-        }
-        if (!isDamageKnown
-                && state.integrity() == MemberState.Integrity.DAMAGED
-                && state.voters().size() > 1) {
-            throw new IOException(
-                    "the Raft log in %s is damaged after position (%s); force the recovery on another coordinator if its log is longer, or repeat this command to drop the later entries"
-                            .formatted(options.directory(), position));
-        }
-        return new RecoveryResult(position.toString(), storage.appendRecoveryEntry());
-    }
-
     @Override
     public void startMember(StateMachine stateMachine, Peers peers) {
         supervisor = Thread.ofPlatform().name("raft-supervisor").daemon().start(() -> runMember(stateMachine, peers));
@@ -93,18 +67,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
-    public Set<Long> getSupersededEpochs() {
-        MemberStarter current = memberStarter;
-        return current == null ? Set.of() : current.getSupersededEpochs();
-    }
-
-    @Override
-    public CompletableFuture<Void> addSupersededEpochs(Set<Long> epochs) {
-        MemberStarter current = memberStarter;
-        return current == null
-                ? createNotRunningFailure()
-                : callMember(_ -> CompletableFuture.completedFuture(epochs)
-                        .thenAcceptAsync(current::addSupersededEpochs, storageTasks));
+    public CompletableFuture<Boolean> adoptCluster(UUID clusterId) {
+        return callStarter(starter -> starter.adoptCluster(clusterId));
     }
 
     @Override
@@ -142,6 +106,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
+    public CompletableFuture<Void> addMember(String name) {
+        return callMember(running -> running.addMember(
+                name, Objects.requireNonNull(memberStarter).getPoller().findReply(name)));
+    }
+
+    @Override
     public CompletableFuture<Void> removeMember(String name) {
         return callMember(running -> running.removeMember(name))
                 .thenRunAsync(() -> Objects.requireNonNull(memberStarter).publishClaims(), RatisMember.BACKGROUND);
@@ -155,20 +125,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     @Override
     public CompletableFuture<byte[]> handlePeerMessage(byte[] message) {
-        MemberStarter current = memberStarter;
-        if (current == null || stopped.get()) {
-            return createNotRunningFailure();
-        }
-        return CompletableFuture.completedFuture(message)
-                .thenApplyAsync(
-                        request -> {
-                            try {
-                                return current.getPoller().answerRequest(request);
-                            } catch (IOException exception) {
-                                throw new CompletionException(exception);
-                            }
-                        },
-                        storageTasks);
+        return callStarter(starter -> starter.getPoller().answerRequest(message));
     }
 
     @Override
@@ -277,6 +234,23 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private <T> CompletableFuture<T> callMember(Function<RatisMember, CompletableFuture<T>> call) {
         RatisMember running = findRunningMember();
         return running == null ? createNotRunningFailure() : call.apply(running);
+    }
+
+    private <T> CompletableFuture<T> callStarter(CheckedFunction<MemberStarter, T, IOException> call) {
+        MemberStarter current = memberStarter;
+        if (current == null || stopped.get()) {
+            return createNotRunningFailure();
+        }
+        return CompletableFuture.completedFuture(current)
+                .thenApplyAsync(
+                        starter -> {
+                            try {
+                                return call.apply(starter);
+                            } catch (IOException exception) {
+                                throw new CompletionException(exception);
+                            }
+                        },
+                        storageTasks);
     }
 
     private <T> CompletableFuture<T> createNotRunningFailure() {

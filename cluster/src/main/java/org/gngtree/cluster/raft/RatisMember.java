@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -21,7 +20,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -106,7 +104,7 @@ final class RatisMember implements Closeable {
         history = new AppliedHistory(layout.getAppliedHistoryFile(), Epochs.getEpoch(poll.getMaxTerm()));
         flushMarker = new FlushMarker(layout.getFlushMarkerFile());
         synchronizer = new DirectorySynchronizer(layout);
-        groupId = RaftGroupId.valueOf(options.clusterId());
+        groupId = RaftGroupId.valueOf(layout.getClusterId());
         gate = new MessageGate(
                 options.name(),
                 poll.getMaxTerm(),
@@ -183,9 +181,7 @@ final class RatisMember implements Closeable {
                 empty ? List.of() : listNames(configuration.getPreviousPeers()),
                 empty && bootstrapping && integrity == Integrity.UNVERIFIED ? Integrity.BOOTSTRAPPING : integrity,
                 history.getRanges(),
-                List.of(),
-                Set.of(),
-                getLeaderTerm().isPresent());
+                List.of());
     }
 
     /** Makes the applied history durable, and deletes the marker files that no longer apply. */
@@ -252,6 +248,20 @@ final class RatisMember implements Closeable {
         return readBarrier.awaitBarrier();
     }
 
+    /** {@code reply} is that of {@code name} to the latest poll. */
+    CompletableFuture<Void> addMember(String name, Optional<PeerMessage> reply) {
+        MemberState state = getState();
+        if (state.voters().contains(name) && state.previousVoters().isEmpty()) {
+            return awaitReadBarrier();
+        }
+        return reply.filter(message -> message.started()
+                        && Epochs.getEpoch(message.state().term()) == gate.getEpoch()
+                        && !message.state().conflictsWith(state))
+                .map(message -> changeMembership(() -> addVoter(message, state.term())))
+                .orElseGet(() ->
+                        CompletableFuture.failedFuture(new IOException(name + " is not running in this cluster")));
+    }
+
     CompletableFuture<Void> removeMember(String name) {
         if (name.equals(options.name())) {
             handOverLeadership();
@@ -264,42 +274,8 @@ final class RatisMember implements Closeable {
         return generations.getClaim(name).isRemoval();
     }
 
-    /**
-     * Reconnects to the sender if necessary. On the leader, adds a started sender that is not in the group. A voter
-     * that is missing from that sender's options and satisfies {@code isRetired} would block the sender's poll.
-     * It is removed first. Unless the generations prove that those options are the newer ones, it may return.
-     */
-    void observePeer(PeerMessage message, boolean reconnected, Predicate<String> isRetired) {
-        if (reconnected) {
-            BACKGROUND.execute(() -> GatedRpc.fromDivision(division).reconnectPeer(message.sender()));
-        }
-        RaftPeer peer = RatisSettings.createPeer(message.sender());
-        long peerTerm = message.state().term();
-        long leaderTerm = getLeaderTerm().orElse(-1);
-        if (leaderTerm < 0 || isInConfiguration(peer.getId())) {
-            return;
-        }
-        if (isRetiredWithoutRecord(message)) {
-            startMembershipChange(
-                    "Retiring " + peer.getId(),
-                    () -> recordRemoval(message.sender().name()));
-            return;
-        }
-        Optional<String> retiredName = listNames(division.getRaftConf().getCurrentPeers()).stream()
-                .filter(name -> !message.configuredNames().contains(name) && isRetired.test(name))
-                .findFirst();
-        if (retiredName.isPresent()) {
-            String name = retiredName.get();
-            boolean isProven =
-                    message.sender().generation() > generations.getClaim(name).generation();
-            startMembershipChange(
-                    "Removing " + name,
-                    () -> removeVoter(name)
-                            .thenCompose(
-                                    _ -> isProven ? recordRemoval(name) : CompletableFuture.completedFuture(null)));
-        } else if (message.started() && Epochs.getEpoch(peerTerm) == gate.getEpoch()) {
-            startMembershipChange("Adding " + peer.getId(), () -> addVoter(message, leaderTerm));
-        }
+    void reconnectPeer(Member peer) {
+        BACKGROUND.execute(() -> GatedRpc.fromDivision(division).reconnectPeer(peer));
     }
 
     /** Ratis triggers snapshots by entry count only, so large commands could fill the disk, and an idle member would not purge its log. */
@@ -325,18 +301,6 @@ final class RatisMember implements Closeable {
                 adapter) {
             server.close();
         }
-    }
-
-    /**
-     * Returns whether the sender was a voter earlier in this epoch, and either has the disk of an earlier release or was
-     * deleted from this member's options. Releases up to 0.3.0 recorded no removals.
-     */
-    private boolean isRetiredWithoutRecord(PeerMessage message) {
-        String name = message.sender().name();
-        return message.state().predatesRemoval(name, getState())
-                && message.sender().generation() == 0
-                && (NameClaim.getClaim(message.claims(), name).isInitial()
-                        || !options.getMemberNames().contains(name));
     }
 
     private CompletableFuture<Void> addVoter(PeerMessage message, long leaderTerm) {
@@ -368,14 +332,6 @@ final class RatisMember implements Closeable {
             generations.recordRemoval(name, getState().hasSoleVoter());
             return CompletableFuture.completedFuture(null);
         });
-    }
-
-    private void startMembershipChange(String description, Supplier<CompletableFuture<Void>> change) {
-        changeMembership(() -> change.get().whenComplete((_, error) -> {
-            if (error != null) {
-                LOGGER.info("{} failed and will be retried: {}", description, error.toString());
-            }
-        }));
     }
 
     /** Runs one change at a time, so that a member is not added again before its removal is recorded. */

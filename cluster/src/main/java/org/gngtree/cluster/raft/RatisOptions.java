@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The configuration of one coordinator's {@link RatisLog}.
  *
  * @param name this coordinator's name; of two processes with one name, only that with the higher {@link NameClaim} takes part
+ * @param clusterId the id in cluster.json, which holds until the directory has a log of another one
  * @param directory the storage directory, used by this member alone
  * @param bindHost the only host that the Raft port is bound to
  * @param members all coordinators, this one included

@@ -57,6 +57,17 @@ record SegmentFile(
         return segments;
     }
 
+    /** Returns the names of the open segments with entries that another segment follows, which stem from an older copy of the log. */
+    static List<String> listStaleOpenSegments(Path directory) throws IOException {
+        List<SegmentFile> segments = readDirectory(directory);
+        return segments.stream()
+                .filter(segment -> isOpenSegment(segment.file)
+                        && !segment.terms.isEmpty()
+                        && segment.firstIndex < segments.getLast().firstIndex)
+                .map(segment -> segment.file.getFileName().toString())
+                .toList();
+    }
+
     /** Returns whether {@code file} is the segment that Ratis appends to. */
     static boolean isOpenSegment(Path file) {
         Matcher name = FILE_NAME.matcher(file.getFileName().toString());

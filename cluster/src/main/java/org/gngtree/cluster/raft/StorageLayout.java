@@ -1,12 +1,46 @@
 package org.gngtree.cluster.raft;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.DurableFiles;
 
 /** The paths that Ratis uses for one group below its storage directory. */
 record StorageLayout(Path groupDirectory) {
-    static StorageLayout fromOptions(RatisOptions options) {
+    private static final Pattern CLUSTER_ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+    /** The name of the group's directory is the cluster id, so a rename changes the id of a whole log atomically. */
+    static StorageLayout fromOptions(RatisOptions options) throws IOException {
+        Path directory = options.directory().toAbsolutePath();
+        List<Path> groups = Files.isDirectory(directory)
+                ? DurableFiles.listDirectory(directory).stream()
+                        .filter(path -> CLUSTER_ID
+                                .matcher(path.getFileName().toString())
+                                .matches())
+                        .toList()
+                : List.of();
+        if (groups.size() > 1) {
+            throw new CorruptDataException(
+                    "%s mixes two copies: it has the logs %s; move the data directory aside, and use an empty one"
+                            .formatted(directory, groups));
+        }
         return new StorageLayout(
-                options.directory().toAbsolutePath().resolve(options.clusterId().toString()));
+                groups.isEmpty() ? directory.resolve(options.clusterId().toString()) : groups.getFirst());
+    }
+
+    UUID getClusterId() {
+        return UUID.fromString(groupDirectory.getFileName().toString());
+    }
+
+    /** Durably renames the group's directory, and returns the new layout. */
+    StorageLayout moveToCluster(UUID clusterId) throws IOException {
+        Path target = groupDirectory.resolveSibling(clusterId.toString());
+        DurableFiles.renameFile(groupDirectory, target);
+        return new StorageLayout(target);
     }
 
     Path getLogDirectory() {
@@ -59,11 +93,6 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("witnesses");
     }
 
-    /** Holds the {@link KnownEpochs}. */
-    Path getEpochFile() {
-        return groupDirectory.resolveSibling("epochs");
-    }
-
     /** Holds the {@link MemberGenerations}. */
     Path getGenerationFile() {
         return groupDirectory.resolveSibling("generations");
@@ -74,16 +103,7 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("probe");
     }
 
-    /** Holds {@link MemberStorage#getRecoveredPosition}. */
-    Path getRecoveredPositionFile() {
-        return groupDirectory.resolveSibling("recovered-position");
-    }
-
-    Path getRecoveryPermitFile() {
-        return groupDirectory.resolveSibling("recovery-permit");
-    }
-
-    /** Holds a copy of the files as they were before the latest repair or forced recovery. Ratis does not read it. */
+    /** Holds a copy of the files as they were before the latest repair. Ratis does not read it. */
     Path getBackupDirectory() {
         return groupDirectory.resolveSibling("backup");
     }

@@ -66,18 +66,6 @@ record StorageScan(
                 segments.getLast().terms().getLast(), segments.getLast().getLastIndex());
     }
 
-    /** Returns the epoch of the last entry that a leader appended or committed, which an unused forced recovery is not. */
-    long findLastLeaderEpoch() {
-        return Stream.concat(
-                        segments.stream()
-                                .flatMap(segment -> segment.terms().stream())
-                                .filter(term -> term != Epochs.getFirstTerm(Epochs.getEpoch(term))),
-                        Stream.ofNullable(snapshot).map(file -> file.position().term()))
-                .mapToLong(Epochs::getEpoch)
-                .max()
-                .orElse(0);
-    }
-
     RaftConfigurationProto getConfiguration() {
         return Stream.concat(
                         segments.stream().map(SegmentFile::configuration),

@@ -27,10 +27,7 @@ record UnreadableFiles(StorageLayout layout, Opener opener) {
     void checkFiles() throws IOException {
         List<Path> files = new ArrayList<>(listFiles());
         files.removeAll(List.of(layout.getProbeFile(), layout.getConfigurationFile(), layout.getLockFile()));
-        for (Path file :
-                List.of(layout.getEpochFile(), layout.getGenerationFile(), layout.getRecoveredPositionFile())) {
-            files.removeAll(List.of(file, RecordFile.getCopyFile(file)));
-        }
+        files.removeAll(List.of(layout.getGenerationFile(), RecordFile.getCopyFile(layout.getGenerationFile())));
         for (Path file : files) {
             try {
                 readFile(file);

@@ -3,7 +3,7 @@ package org.gngtree.cluster.runtime;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicatedLog {
     Duration MIN_COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
-    /** A forced recovery, which may lose committed commands, moves the term past the next multiple of this number. */
+    /** A restore or a forced recovery moves the term past the next multiple of this number, and ids continue above it. */
     long TERMS_PER_EPOCH = 1_000_000_000;
 
     /** Starts the member in the background. It applies entries and votes only once that is safe. */
@@ -21,11 +21,11 @@ public interface ReplicatedLog {
     /** Returns the term if this member is the leader and has applied all entries of earlier terms. */
     OptionalLong getLeaderTerm();
 
-    /** Returns the epochs above 0 that the operator gave up for the current one. */
-    Set<Long> getSupersededEpochs();
-
-    /** Durably adds {@code epochs} to {@link #getSupersededEpochs}. The other members learn them from this one. */
-    CompletableFuture<Void> addSupersededEpochs(Set<Long> epochs);
+    /**
+     * Durably moves a member that has no log and no term to {@code clusterId}, and returns false for any other member of another
+     * cluster. The sole voter of {@code clusterId} may then lead without the other coordinators, until its process ends.
+     */
+    CompletableFuture<Boolean> adoptCluster(UUID clusterId);
 
     /** Returns the names in the latest configuration of this member's log, even before the member has started. */
     List<String> listVoters();
@@ -52,6 +52,9 @@ public interface ReplicatedLog {
 
     /** Answers a message that another member sent through {@link Peers}. */
     CompletableFuture<byte[]> handlePeerMessage(byte[] message);
+
+    /** Makes the running coordinator {@code name} a voter, unless it is one. Works on the leader only. */
+    CompletableFuture<Void> addMember(String name);
 
     /**
      * Removes the coordinator {@code name} from the group, and ends its process if that runs or returns. Works on the

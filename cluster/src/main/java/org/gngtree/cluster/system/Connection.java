@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Owner owner;
     private final NetworkThread thread;
     private final Duration livenessTimeout;
+    private final UUID clusterId;
     private final FrameReader reader;
     private final FrameWriter writer;
     private final Map<Long, CompletableFuture<byte[]>> calls = new HashMap<>();
@@ -61,6 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.thread = thread;
         this.peerAddress = peerAddress;
         this.livenessTimeout = livenessTimeout;
+        this.clusterId = owner.getAdmission().getClusterIdentity().getClusterId();
         this.reader = new FrameReader(thread.budget());
         this.writer = new FrameWriter(thread.queuedBytes());
     }
@@ -139,6 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         Frame frame = (Frame) message;
+        failIfClusterChanged();
         if (closeCause != null || (awaitingHello && frame.type() != Frame.Type.HELLO)) {
             return;
         }
@@ -195,6 +199,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void startCall(String method, byte[] request, CompletableFuture<byte[]> reply) {
+        failIfClusterChanged();
         if (closeCause != null) {
             reply.completeExceptionally(closeCause);
             return;
@@ -209,6 +214,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 runOnEventLoop(() -> abandonCall(callId));
             }
         });
+    }
+
+    private void failIfClusterChanged() {
+        if (!clusterId.equals(owner.getAdmission().getClusterIdentity().getClusterId())) {
+            failConnection("this node has adopted another cluster", null);
+        }
     }
 
     private void abandonCall(long callId) {
@@ -236,7 +247,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 admission.checkPeer(hello.name(), hello.payload().length > 0 ? hello.getText() : peerAddress);
         if (refusal.isPresent()) {
             admission.logRefusal("refusing a connection: " + refusal.get());
-            sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, "", refusal.get()));
+            sendFrame(Frame.createText(
+                    Frame.Type.REFUSAL, 0, admission.getClusterIdentity().createOffer(), refusal.get()));
         }
         return refusal.isEmpty();
     }
@@ -262,6 +274,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void receiveRefusal(Frame refusal) {
         String reason = refusal.getText();
+        owner.getAdmission().getClusterIdentity().recordOffer(peerAddress, refusal.name());
         if (refusal.name().equals(Frame.REPLACED_KEY)) {
             owner.getAdmission().getReplacementNotice().complete(reason);
         }

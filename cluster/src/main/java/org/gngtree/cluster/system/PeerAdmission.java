@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.api.Release;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Admits the peers of this cluster that share a feature level with this node, and records their releases. Thread-safe.
  *
  * <p>Of two nodes of one cluster, the one with the later configuration lists the other. If neither does, the caller may belong
- * to a restored copy, which has the cluster's id, keys and catalog. See journal/K143-test-restore.md.
+ * to a copy of the directories that runs without a recovery, and so has the cluster's id, keys and catalog.
  */
 final class PeerAdmission {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerAdmission.class);
@@ -68,7 +69,7 @@ final class PeerAdmission {
     private String describeSelf() {
         String name = options.nodeNamesByAddress().get(options.address());
         return "release %s, cluster %s%s"
-                .formatted(Release.NUMBER, options.clusterId(), name == null ? "" : ", node " + name);
+                .formatted(Release.NUMBER, options.identity().getClusterId(), name == null ? "" : ", node " + name);
     }
 
     /** Like {@link #getIdentity()}, for a connection that this node opens to {@code address}. */
@@ -85,6 +86,10 @@ final class PeerAdmission {
         usableLevels = levels;
     }
 
+    ClusterIdentity getClusterIdentity() {
+        return options.identity();
+    }
+
     void setRegistrationCheck(BiPredicate<String, String> check) {
         isRegistered = check;
     }
@@ -94,9 +99,17 @@ final class PeerAdmission {
         Matcher fields = IDENTITY.matcher(identity);
         String ownName = options.nodeNamesByAddress().getOrDefault(options.address(), options.address());
         if (!fields.lookingAt()
-                || !fields.group("cluster").equals(options.clusterId().toString())) {
-            return Optional.of("the node at %s identifies as '%s', but %s belongs to cluster %s"
-                    .formatted(address, identity, ownName, options.clusterId()));
+                || !fields.group("cluster")
+                        .equals(options.identity().getClusterId().toString())) {
+            String peerName = fields.hasMatch() ? fields.group("node") : null;
+            return Optional.of(
+                    "%s at %s identifies as '%s', but %s belongs to cluster %s; after a restore or a forced recovery, see 'gngtree adopt'"
+                            .formatted(
+                                    Objects.requireNonNullElse(peerName, "the node"),
+                                    address,
+                                    identity,
+                                    ownName,
+                                    options.identity().getClusterId()));
         }
         String statedName = fields.group("node");
         String expectedReceiver = fields.group("receiver");

@@ -3,13 +3,14 @@ package org.gngtree.cluster.system;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link NettyTransport}.
  *
- * @param clusterId connections from nodes with another id are refused
+ * @param identity connections from nodes with another cluster id are refused
  * @param address the host:port at which other nodes reach this node; the transport listens on its port
  * @param nodeNamesByAddress the configured nodes, for the messages that refuse one
  * @param generationsByName the generations of the configured nodes; 0 for a missing name
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param receiveBudgetBytes the heap per traffic class for large frames that are partially received
  */
 public record TransportOptions(
-        UUID clusterId,
+        ClusterIdentity identity,
         String address,
         String bindHost,
         Map<String, String> nodeNamesByAddress,
@@ -36,19 +37,20 @@ public record TransportOptions(
             @Nullable MutualTls tls,
             Duration livenessTimeout,
             long receiveBudgetBytes) {
-        this(clusterId, address, bindHost, nodeNamesByAddress, Map.of(), tls, livenessTimeout, receiveBudgetBytes);
+        this(
+                new ClusterIdentity(clusterId),
+                address,
+                bindHost,
+                nodeNamesByAddress,
+                Map.of(),
+                tls,
+                livenessTimeout,
+                receiveBudgetBytes);
     }
 
     public TransportOptions withGenerations(Map<String, Long> generations) {
         return new TransportOptions(
-                clusterId,
-                address,
-                bindHost,
-                nodeNamesByAddress,
-                generations,
-                tls,
-                livenessTimeout,
-                receiveBudgetBytes);
+                identity, address, bindHost, nodeNamesByAddress, generations, tls, livenessTimeout, receiveBudgetBytes);
     }
 
     /** Returns the production settings. */

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.gngtree.cluster.raft.RatisOptions.Member;
 import org.gngtree.core.io.DurableFiles;
+import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
  * Real Ratis members on loopback, with faults, and a record of the acknowledged commands.
@@ -42,6 +43,7 @@ import org.gngtree.core.io.DurableFiles;
  */
 final class LoopbackGroup implements Closeable {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    private static final CBORMapper MAPPER = new CBORMapper();
 
     private final Path root;
     private final UUID clusterId = UUID.randomUUID();
@@ -64,7 +66,7 @@ final class LoopbackGroup implements Closeable {
     LoopbackGroup(Path root, int memberCount) {
         this.root = root;
         for (int index = 0; index < memberCount; index++) {
-            addMember();
+            members.add(createMember(index, 0));
         }
     }
 
@@ -102,13 +104,8 @@ final class LoopbackGroup implements Closeable {
         this.credentials = credentials;
     }
 
-    /** Adds a member to the options of the members that start afterwards. */
+    /** Adds a member to the options of the members that start afterwards, with a higher generation, as {@code init --add} does. */
     void addMember() {
-        members.add(createMember(members.size(), 0));
-    }
-
-    /** Like {@link #addMember}, but with a generation above those of the others, as {@code init --add} assigns it. */
-    void addNewerMember() {
         members.add(createMember(members.size(), members.size()));
     }
 
@@ -160,7 +157,11 @@ final class LoopbackGroup implements Closeable {
     }
 
     StorageLayout getLayout(int index) {
-        return StorageLayout.fromOptions(createOptions(index));
+        try {
+            return StorageLayout.fromOptions(createOptions(index));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     RatisLog getLog(int index) {
@@ -210,6 +211,10 @@ final class LoopbackGroup implements Closeable {
             running.put(index, member);
             member.log().startMember(member.stateMachine(), (address, message) -> sendMessage(index, address, message));
         }
+    }
+
+    GroupOperator getOperator() {
+        return new GroupOperator(this);
     }
 
     /** Starts a member with a closed gate and without polls, watchdog or forwarders. The caller closes it. */
@@ -360,7 +365,7 @@ final class LoopbackGroup implements Closeable {
         Member observer = members.get(listOthers(index)[0]);
         PeerMessage request = new PeerMessage(
                 PeerMessage.FORMAT_VERSION,
-                clusterId,
+                getLayout(index).getClusterId(),
                 routeMember(index, observer),
                 UUID.randomUUID(),
                 false,
@@ -371,8 +376,7 @@ final class LoopbackGroup implements Closeable {
                 0);
         return getLog(index)
                 .handlePeerMessage(request.toBytes())
-                .handle((reply, error) ->
-                        error == null ? PeerMessage.fromBytes(reply, clusterId).state() : null)
+                .handle((reply, error) -> error == null ? parseMessage(reply).state() : null)
                 .join();
     }
 
@@ -491,24 +495,23 @@ final class LoopbackGroup implements Closeable {
     }
 
     private CompletableFuture<byte[]> deliverMessage(int receiver, byte[] message) {
-        return isPollMessageDropped.test(receiver, PeerMessage.fromBytes(message, clusterId))
+        return isPollMessageDropped.test(receiver, parseMessage(message))
                 ? CompletableFuture.failedFuture(new IOException("dropped a poll message to member " + receiver))
                 : CompletableFuture.completedFuture(routeMessage(receiver, message));
     }
 
     private CompletableFuture<byte[]> delayReply(byte[] request, byte[] reply) {
-        return fenceReplyDelay.isZero()
-                        || PeerMessage.fromBytes(request, clusterId).minTerm() == 0
+        return fenceReplyDelay.isZero() || parseMessage(request).minTerm() == 0
                 ? CompletableFuture.completedFuture(reply)
                 : new CompletableFuture<byte[]>()
                         .completeOnTimeout(reply, fenceReplyDelay.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private byte[] routeMessage(int receiver, byte[] bytes) {
-        PeerMessage message = PeerMessage.fromBytes(bytes, clusterId);
+        PeerMessage message = parseMessage(bytes);
         return new PeerMessage(
                         message.formatVersion(),
-                        clusterId,
+                        message.clusterId(),
                         routeMember(receiver, message.sender()),
                         message.incarnation(),
                         message.started(),
@@ -546,6 +549,10 @@ final class LoopbackGroup implements Closeable {
         });
         return new Member(
                 member.name(), member.generation(), "127.0.0.1:" + forwarder.getPort(), member.transportAddress());
+    }
+
+    private static PeerMessage parseMessage(byte[] bytes) {
+        return MAPPER.readValue(bytes, PeerMessage.class);
     }
 
     private static Member createMember(int index, long generation) {

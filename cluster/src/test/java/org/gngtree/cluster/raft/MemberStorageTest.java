@@ -254,7 +254,7 @@ class MemberStorageTest {
         group.stopMembers(0);
         assertThat(segment.file()).hasBinaryContent(bytes);
 
-        RatisLog.forceRecovery(group.createOptions(0));
+        group.getOperator().forceRecovery(0);
         group.acceptLoss(LongStream.rangeClosed(1, 6000).boxed().toList());
         group.startGroup(1);
         assertThat(layout.getBackupDirectory()).isNotEmptyDirectory();

@@ -109,7 +109,7 @@ class MembershipTest {
             group.awaitConvergence();
 
             group.eraseDisk(removed);
-            group.startMembers(removed);
+            group.getOperator().startVoters(removed);
             group.awaitConvergence();
         }
     }
@@ -121,8 +121,8 @@ class MembershipTest {
             group.stopMembers(1);
             group.addMember();
             group.configureMembers(3, 0, 2, 3);
-
-            group.startMembers(3);
+            group.getOperator().removeMember(1);
+            group.getOperator().startVoters(3);
             group.awaitConvergence();
 
             group.stopMembers(0);
@@ -140,7 +140,8 @@ class MembershipTest {
             group.addMember();
             group.configureMembers(1, 0, 1, 2);
             group.configureMembers(3, 0, 2, 3);
-            group.startMembers(3);
+            group.getOperator().removeMember(1);
+            group.getOperator().startVoters(3);
             group.awaitConvergence();
             group.stopMembers(3);
 
@@ -273,8 +274,7 @@ class MembershipTest {
             group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT);
             group.addMember();
             group.addMember();
-
-            group.startMembers(1, 2);
+            group.getOperator().startVoters(1, 2);
             group.awaitConvergence();
 
             group.stopMembers(0);
@@ -294,52 +294,50 @@ class MembershipTest {
             group.commitCommands((int) RatisSettings.SNAPSHOT_ENTRY_COUNT);
             group.stopMembers(group.listOthers(survivor));
 
-            RatisLog.forceRecovery(group.createOptions(survivor));
+            group.getOperator().forceRecovery(survivor);
             group.acceptLoss(retainedIds);
-            group.startMembers(survivor);
+            group.getOperator().startRecoveredMember(survivor);
             group.awaitConvergence();
             assertThat(group.getLog(survivor).getLeaderTerm().orElseThrow()).isGreaterThan(term);
 
-            group.startMembers(group.listOthers(survivor));
+            group.getOperator().joinRecoveredCluster(survivor, group.listOthers(survivor));
             group.awaitConvergence();
             group.stopMembers(survivor);
             group.awaitConvergence();
         }
     }
 
-    /** The former leader may or may not have stepped down when the recovered member polls it. */
     @Test
-    void recoveryBesideALeaderWithoutMajorityTakesEffectAtTheLatestWhenRepeated() throws IOException {
-        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
-            int running = group.startGroup(10);
-            int recovered = group.listOthers(running)[0];
-            group.stopMembers(group.listOthers(running));
-            RatisLog.forceRecovery(group.createOptions(recovered));
-            group.startMembers(recovered);
-            LoopbackGroup.waitUntil("one side yields", () -> group.hasFailed(running) || group.hasWitness(recovered));
+    void runningMemberVotesOnlyAfterItIsAdded() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
+            group.startGroup(1);
+            group.addMember();
+            group.startMembers(1);
+            group.awaitOpenPort(1);
+            group.awaitPolls(1, 4);
+            assertThat(group.getLog(0).listVoters()).containsExactly("coordinator-0");
 
-            group.stopMembers(running, recovered);
-            RatisLog.forceRecovery(group.createOptions(recovered));
-            group.startMembers(recovered, running);
+            group.getOperator().addVoters(1, 1);
+
             group.awaitConvergence();
         }
     }
 
-    /** A recovery that finds a leader counts as abandoned, so it starts after the leader has noticed the loss of its majority. */
+    /** The former leader may or may not have stepped down when the recovered member starts. */
     @ParameterizedTest(name = "the running member was the leader: {0}")
     @ValueSource(booleans = {false, true})
-    void memberThatRunsDuringForcedRecoveryStopsAndRejoins(boolean wasLeader) throws IOException {
+    void memberThatRunsDuringForcedRecoveryRejoinsWithEmptyDisk(boolean wasLeader) throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             int running = (group.startGroup(10) + (wasLeader ? 0 : 1)) % 3;
             int recovered = group.listOthers(running)[0];
             group.stopMembers(group.listOthers(running));
-            RatisLog.forceRecovery(group.createOptions(recovered));
-            LoopbackGroup.waitUntil("no leader exists", () -> group.findLeader().isEmpty());
-            group.startMembers(recovered);
-            LoopbackGroup.waitUntil("the superseded member fails", () -> group.hasFailed(running));
+            group.getOperator().forceRecovery(recovered);
 
+            group.getOperator().startRecoveredMember(recovered);
+            assertThat(group.getOperator().adoptCluster(running, recovered)).isFalse();
             group.stopMembers(running);
-            group.startMembers(running);
+            group.getOperator().joinRecoveredCluster(recovered, running);
+
             group.awaitConvergence();
         }
     }

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Member 0 has the files of two copies of its log, as after a second backup into one directory. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -38,7 +37,7 @@ class MixedLogTest {
 
             assertThat(DurableFiles.listTree(root)).hasSameElementsAs(expectedFiles);
             Files.delete(staleSegment);
-            RatisLog.forceRecovery(group.createOptions(0));
+            group.getOperator().forceRecovery(0);
             group.startGroup(1);
         }
     }
@@ -63,12 +62,11 @@ class MixedLogTest {
                     "the damage marker is deleted",
                     () -> !Files.exists(group.getLayout(0).getDamageMarkerFile()));
             group.stopMembers(0, 1, 2);
-            RatisLog.forceRecovery(group.createOptions(0));
+            group.getOperator().forceRecovery(0);
         }
     }
 
     @Test
-    @ExpectedToFail("K235: a restored segment that a remaining snapshot supersedes is ignored")
     void staleSegmentBelowSnapshotIsRefused() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
             group.startGroup(5);
@@ -84,7 +82,7 @@ class MixedLogTest {
     }
 
     private static void assertRecoveryIsRefused(LoopbackGroup group) {
-        assertThatThrownBy(() -> RatisLog.forceRecovery(group.createOptions(0)))
+        assertThatThrownBy(() -> group.getOperator().forceRecovery(0))
                 .hasMessageContainingAll("mixes two copies", STALE_SEGMENT_NAME);
     }
 

@@ -25,9 +25,10 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
             }
         }
         if (scenario.allowsEvent(state, Event.FORCED_RECOVERY) && state.members[index].log.getSize() > 0) {
-            // Members are symmetric, so the second one's index in cluster.json may be below or above the first one's.
-            (state.firstRecoveryEpoch == 0 ? List.of(1) : List.of(0, 2))
-                    .forEach(configurationIndex -> forceRecovery(index, configurationIndex));
+            forceRecovery(index);
+        }
+        for (int cluster = 1; cluster <= state.getEventCount(Event.FORCED_RECOVERY); cluster++) {
+            adoptCluster(index, cluster);
         }
         if (scenario.allowsEvent(state, Event.REPLACEMENT) && isDiskFaultTolerated(index)) {
             replaceMember(index);
@@ -37,19 +38,35 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         }
     }
 
-    private void forceRecovery(int index, int configurationIndex) {
+    private void forceRecovery(int index) {
         ModelState next = state.beginStep(Event.FORCED_RECOVERY, index);
         ModelMember member = next.editMember(index);
         member.restartProcess();
-        member.knownEpochs = member.knownEpochs.withRecovery(member.term, configurationIndex, 3);
-        member.term = Epochs.getFirstTerm(member.knownEpochs.findHighestEpoch());
+        member.saveFormerLog();
+        member.cluster = next.getEventCount(Event.FORCED_RECOVERY);
+        member.term = Epochs.getFirstTerm(member.cluster);
         member.log = member.log.appendEntry(new Entry(member.term, 1 << index, 0));
         member.damaged = false;
-        member.hasPermit = true;
-        if (state.firstRecoveryEpoch == 0) {
-            next.firstRecoveryEpoch = Epochs.getEpoch(member.term);
-        }
         successors.accept(next);
+    }
+
+    /** The operator empties the directory of a member of an earlier cluster, and may repeat the adoption until a disk fails. */
+    private void adoptCluster(int index, int cluster) {
+        ModelState next = state.beginStep("ADOPT", index);
+        ModelMember member = next.editMember(index);
+        if (member.cluster < cluster) {
+            member.saveFormerLog();
+            replaceDisk(member, ModelLog.EMPTY, false);
+            member.stale = false;
+            member.cluster = cluster;
+            successors.accept(next);
+        } else if (member.cluster == cluster
+                && !member.isStarted()
+                && !member.stale
+                && member.toMemberState().hasSoleVoter()) {
+            member.isAdopted = true;
+            successors.accept(next);
+        }
     }
 
     /** The old process keeps running, and a new one starts under its name with an empty disk. */
@@ -131,11 +148,14 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         replaceDisk(earliest.editMember(index), ModelLog.EMPTY, false);
         earliest.members[index].hasBootstrapMarker = true;
         successors.accept(earliest);
-        for (ModelLog log : List.of(state.members[index].log, state.members[index].formerLog)) {
+        ModelMember member = state.members[index];
+        for (boolean isFormer : List.of(false, true)) {
+            ModelLog log = isFormer ? member.formerLog : member.log;
             for (int size = 0; size <= log.getSize(); size++) {
                 for (boolean damaged : List.of(false, true)) {
                     ModelState next = state.beginStep(Event.DISK_FAULT, index);
                     replaceDisk(next.editMember(index), log.getPrefix(size), damaged);
+                    next.members[index].cluster = isFormer ? member.formerCluster : member.cluster;
                     successors.accept(next);
                     if (state.members[index].finalRemovals != 0) {
                         ModelState withRemovals = next.beginStep("RESTORE_REMOVALS", index);
@@ -175,8 +195,7 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         member.hasBootstrapMarker = false;
         member.stale = true;
         member.finalRemovals = 0;
-        member.knownEpochs = KnownEpochs.NONE.withEpoch(
-                Epochs.getEpoch(member.term), member.knownEpochs.getSupersededEpochs(Epochs.getEpoch(member.term)));
+
         member.restartProcess();
     }
 }

@@ -12,9 +12,11 @@ final class ModelMember implements Cloneable {
     /** The log before its latest truncation, which an old copy may still hold. */
     ModelLog formerLog = ModelLog.EMPTY;
 
+    int formerCluster;
+
     int appliedCount;
     boolean damaged;
-    boolean hasPermit;
+    boolean isAdopted;
     boolean hasBootstrapMarker;
     /** Whether the disk has lost data since the member last caught up. No rule can read this field. */
     boolean stale;
@@ -32,7 +34,8 @@ final class ModelMember implements Cloneable {
     /** The names of which this member has stored a final removal. */
     int finalRemovals;
 
-    KnownEpochs knownEpochs = KnownEpochs.NONE;
+    /** Stands for the cluster id: the number of the forced recovery that has created it, which is also its epoch. */
+    int cluster;
 
     Role role = Role.POLLING;
     LogPosition voteFloor = LogPosition.EMPTY;
@@ -82,11 +85,16 @@ final class ModelMember implements Cloneable {
         }
     }
 
+    void saveFormerLog() {
+        formerLog = log;
+        formerCluster = cluster;
+    }
+
     void restartProcess() {
         setRole(Role.POLLING);
         voteFloor = LogPosition.EMPTY;
         fenceTerm = 0;
-        hasPermit = false;
+        isAdopted = false;
         if (Epochs.getEpoch(term) != Epochs.getEpoch(log.getLastEntry().term())) {
             term = log.getLastEntry().term();
         }
@@ -102,20 +110,18 @@ final class ModelMember implements Cloneable {
 
     MemberState toMemberState() {
         Integrity storedIntegrity = hasBootstrapMarker ? Integrity.BOOTSTRAPPING : Integrity.UNVERIFIED;
-        Integrity integrity = hasPermit || isCaughtUp() ? Integrity.VERIFIED : storedIntegrity;
+        Integrity integrity = isAdopted || isCaughtUp() ? Integrity.VERIFIED : storedIntegrity;
         return new MemberState(
                 term,
                 log.getPosition(),
                 listNames(log.getLastEntry().voters()),
                 listNames(log.getLastEntry().previousVoters()),
-                damaged ? Integrity.DAMAGED : integrity,
+                damaged || cluster > Epochs.getEpoch(log.getLastEntry().term()) ? Integrity.DAMAGED : integrity,
                 IntStream.range(0, appliedCount)
                         .mapToObj(index -> AppliedRange.fromPosition(
                                 log.entries().get(index).term(), index))
                         .toList(),
-                List.of(),
-                knownEpochs.getSupersededEpochs(Epochs.getEpoch(term)),
-                false);
+                List.of());
     }
 
     void appendKey(StringBuilder key, IntUnaryOperator renameMembers) {
@@ -128,13 +134,14 @@ final class ModelMember implements Cloneable {
                 .append((char) (role.ordinal() << 4
                         | (hasBootstrapMarker ? 8 : 0)
                         | (damaged ? 4 : 0)
-                        | (hasPermit ? 2 : 0)
+                        | (isAdopted ? 2 : 0)
                         | (stale ? 1 : 0)))
                 .append((char) ((hasOldConfiguration ? 2 : 0) | (needsClaim ? 1 : 0)))
                 .append((char) knownClaim)
                 .append((char) ownClaim)
                 .append((char) renameMembers.applyAsInt(finalRemovals))
-                .append((char) encodeKnownEpochs())
+                .append((char) cluster)
+                .append((char) formerCluster)
                 .append((char) appliedCount)
                 .append((char) commitCount)
                 .append((char) renameMembers.applyAsInt(votes));
@@ -151,13 +158,6 @@ final class ModelMember implements Cloneable {
         for (int index = commitCount; index < entryCount; index++) {
             acknowledgements |= 1L << (Byte.SIZE * (index - commitCount) + memberIndex);
         }
-    }
-
-    /** With two recoveries, the epochs are at most 5, and only the second can supersede one above 0. */
-    private int encodeKnownEpochs() {
-        return knownEpochs.supersededEpochs().entrySet().stream()
-                .mapToInt(entry -> (entry.getValue().isEmpty() ? 1 : 0x101) << entry.getKey())
-                .sum();
     }
 
     @Override

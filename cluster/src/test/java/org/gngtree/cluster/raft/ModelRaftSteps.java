@@ -33,7 +33,9 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
         boolean isAccepted = claim >= state.members[receiver].knownClaim
                 && !state.isReplaced(receiver, claim)
                 && (state.members[receiver].finalRemovals & ~state.members[sender].finalRemovals) == 0;
-        return state.getNameIndex(sender) != state.getNameIndex(receiver) && (isAccepted || !rules.checksGenerations());
+        return state.members[sender].cluster == state.members[receiver].cluster
+                && state.getNameIndex(sender) != state.getNameIndex(receiver)
+                && (isAccepted || !rules.checksGenerations());
     }
 
     private int toNames(int processes) {
@@ -131,7 +133,8 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
     }
 
     private boolean canAddVoter(ModelMember leader, int index) {
-        return state.members[index].acceptsTerm(leader.term)
+        return state.members[index].cluster == leader.cluster
+                && state.members[index].acceptsTerm(leader.term)
                 && (!rules.refusesRemovedNames() || (leader.finalRemovals >> index & 1) == 0);
     }
 
@@ -175,7 +178,7 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
                 next.violation = RejoinModel.REPLACED_ENTRY;
             }
             if (sharedCount < follower.log.getSize()) {
-                follower.formerLog = follower.log;
+                follower.saveFormerLog();
             }
             follower.log = leader.log.getPrefix(++sharedCount);
             follower.hasBootstrapMarker = false;

@@ -15,8 +15,6 @@ final class ModelState {
     final int nameCount;
     /** The name of the replaced process, as a bit mask. */
     int replacedName;
-    /** The epoch of the first forced recovery, or 0. No rule can read this field. */
-    long firstRecoveryEpoch;
     /** The names whose removal any member has made final. No rule can read this field. */
     int finalRemovals;
     /** The members in cluster.json, as a bit mask. */
@@ -50,7 +48,7 @@ final class ModelState {
         next.committedLog = committedLog;
         next.replacedName = replacedName;
         next.finalRemovals = finalRemovals;
-        next.firstRecoveryEpoch = firstRecoveryEpoch;
+
         return next;
     }
 
@@ -118,7 +116,7 @@ final class ModelState {
         if (replacedName != 0) {
             members[nameCount].appendKey(key.append((char) renameMembers.applyAsInt(replacedName)), renameMembers);
         }
-        key.append((char) firstRecoveryEpoch).append((char) renameMembers.applyAsInt(finalRemovals));
+        key.append((char) renameMembers.applyAsInt(finalRemovals));
         for (byte count : eventCounts) {
             key.append((char) count);
         }

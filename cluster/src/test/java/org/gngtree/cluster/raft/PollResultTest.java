@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.junit.jupiter.api.Test;
@@ -42,15 +41,7 @@ class PollResultTest {
     @Test
     void changeToSoleVoterRequiresAllConfiguredMembers() {
         MemberState state = new MemberState(
-                1,
-                new LogPosition(1, 5),
-                List.of("a"),
-                List.of("a", "b"),
-                Integrity.UNVERIFIED,
-                List.of(),
-                List.of(),
-                Set.of(),
-                false);
+                1, new LogPosition(1, 5), List.of("a"), List.of("a", "b"), Integrity.UNVERIFIED, List.of(), List.of());
 
         assertThat(new PollResult("a", Map.of("a", state, "b", state), THREE)
                         .findObstacle()
@@ -63,15 +54,7 @@ class PollResultTest {
     @Test
     void termOfLaterEpochRequiresLogOfThatEpoch() {
         MemberState state = new MemberState(
-                1,
-                new LogPosition(1, 5),
-                List.of("a", "b"),
-                List.of(),
-                Integrity.UNVERIFIED,
-                List.of(),
-                List.of(),
-                Set.of(),
-                false);
+                1, new LogPosition(1, 5), List.of("a", "b"), List.of(), Integrity.UNVERIFIED, List.of(), List.of());
         PollResult poll =
                 new PollResult("a", Map.of("a", state, "b", state.withTerm(ReplicatedLog.TERMS_PER_EPOCH)), THREE);
 
@@ -92,9 +75,7 @@ class PollResultTest {
                                 previousVoters,
                                 Integrity.VERIFIED,
                                 List.of(),
-                                List.of(),
-                                Set.of(),
-                                false)));
+                                List.of())));
         withoutLog
                 .chars()
                 .forEach(name -> states.put(
@@ -106,9 +87,7 @@ class PollResultTest {
                                 List.of(),
                                 Integrity.UNVERIFIED,
                                 List.of(),
-                                List.of(),
-                                Set.of(),
-                                false)));
+                                List.of())));
         return new PollResult("a", states, FIVE).isSufficient();
     }
 }

@@ -25,8 +25,6 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
     static final String REPLACED_ENTRY = "a member replaced an entry that it had applied";
     static final String REMOVED_VOTER = "a leader added a member whose removal is final";
     static final String NEEDLESS_STOP = "a poll of all members is insufficient although the intact ones could continue";
-    static final String DISCARDED_RECOVERY =
-            "a member discarded the log of a forced recovery for that of an earlier one";
 
     /** Stops at the first violation, whose trace is then a shortest one. */
     Result exploreStates() {
@@ -83,6 +81,9 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         int[] peers = IntStream.range(0, state.members.length)
                 .filter(peer -> (processes >> peer & 1) != 0)
                 .toArray();
+        if (IntStream.of(peers).anyMatch(peer -> state.members[peer].cluster != state.members[index].cluster)) {
+            return;
+        }
         int latestClaim = IntStream.of(peers)
                 .map(peer -> state.members[peer].knownClaim)
                 .max()
@@ -108,8 +109,6 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             if (peer == index || replier.term >= minTerm) {
                 MemberState reply = replier.toMemberState();
                 replies.put(Integer.toString(state.getNameIndex(peer)), reply);
-                member.knownEpochs =
-                        member.knownEpochs.withEpoch(Epochs.getEpoch(reply.term()), reply.supersededEpochs());
             }
         }
         member.knownClaim = latestClaim;
@@ -121,7 +120,7 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         evaluatePoll(next, index, poll, minTerm != 0, successors);
     }
 
-    /** After a second forced recovery a member must wait, and so must the others until the first recovery has led. */
+    /** A poll of all members implies that they have adopted one cluster. */
     private boolean isStopNeedless(ModelState state, int index, PollResult poll) {
         int absentNames = rules.refusesRemovedNames() ? state.members[index].finalRemovals : 0;
         if (poll.states().size() < Integer.bitCount(state.configuredMembers & ~absentNames)) {
@@ -130,11 +129,7 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         if (scenario.diskFaults() == DiskFaults.OLD_CONFIGURATION) {
             return !state.members[index].hasOldConfiguration;
         }
-        return state.getEventCount(Event.DISK_FAULT) == 0
-                && state.replacedName == 0
-                && state.getEventCount(Event.FORCED_RECOVERY) < 2
-                && (!poll.getBestState().hasUnusedRecovery()
-                        || poll.getBestState().voters().contains(poll.localName()));
+        return state.getEventCount(Event.DISK_FAULT) == 0 && state.replacedName == 0;
     }
 
     /** The counterpart of {@link MemberStarter}. */
@@ -146,11 +141,8 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
                 next.violation = NEEDLESS_STOP;
             }
             // Any other insufficient poll changes no state.
-            if (fenced
-                    || next.violation != null
-                    || next.firstRecoveryEpoch != 0
-                    || next.replacedName != 0
-                    || next.finalRemovals != 0) {
+            if (fenced || next.violation != null || next.replacedName != 0 || next.finalRemovals != 0) {
+
                 successors.accept(next);
             }
             return;
@@ -162,13 +154,9 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         }
         long fenceTerm = fenced ? 0 : rules.getFenceTerm(poll, member.isStarted());
         if (fenceTerm == 0) {
-            long logEpoch = Epochs.getEpoch(member.log.getLastEntry().term());
+
             adoptPoll(member, poll.localName(), poll);
-            if (logEpoch != 0
-                    && logEpoch != next.firstRecoveryEpoch
-                    && Epochs.getEpoch(member.term) == next.firstRecoveryEpoch) {
-                next.violation = DISCARDED_RECOVERY;
-            }
+
             successors.accept(next);
         } else if (scenario.allowsEvent(next, Event.FENCE)) {
             ModelState fencing = next.beginStep(Event.FENCE, index);
@@ -190,12 +178,12 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         LogPosition bestPosition = poll.getBestState().position();
         if (!member.isStarted()) {
             if (rules.requiresEmptyLog(poll, name)) {
-                member.formerLog = member.log;
+                member.saveFormerLog();
                 member.log = ModelLog.EMPTY;
                 member.appliedCount = 0;
             }
             member.term = poll.getMaxTerm();
-            member.hasPermit = false;
+            member.isAdopted = false;
             member.hasBootstrapMarker |= poll.isBootstrap();
             member.damaged |= poll.requiresDamageMarker(name);
             member.setRole(Role.FOLLOWER);

@@ -32,11 +32,11 @@ class RejoinModelTest {
     }
 
     @Test
-    void rulesWithoutKnownEpochsAndGenerationsHaveViolations() {
-        assertThat(Stream.of(SECOND_RECOVERY, OLD_CONFIGURATION, TWO_PROCESSES))
+    void rulesOfRelease030HaveViolations() {
+        assertThat(Stream.of(OLD_CONFIGURATION, TWO_PROCESSES))
                 .extracting(scenario ->
                         exploreScenario(scenario, RejoinRules.RELEASE_0_3_0).violation())
-                .containsExactly(RejoinModel.DISCARDED_RECOVERY, RejoinModel.NEEDLESS_STOP, RejoinModel.LOST_ENTRY);
+                .containsExactly(RejoinModel.NEEDLESS_STOP, RejoinModel.LOST_ENTRY);
     }
 
     @Test

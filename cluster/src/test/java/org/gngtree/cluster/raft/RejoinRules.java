@@ -3,7 +3,6 @@ package org.gngtree.cluster.raft;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** The decisions that {@link RejoinModel} delegates. */
 enum RejoinRules {
@@ -23,12 +22,11 @@ enum RejoinRules {
             return false;
         }
     },
-    /** Release 0.3.0 let the higher epoch win, stopped both sides of every conflict, and knew a voter only by its name. */
+    /** Release 0.3.0 stopped both sides of every conflict, and knew a voter only by its name. */
     RELEASE_0_3_0 {
         @Override
         PollResult createPoll(String name, Map<String, MemberState> replies, List<String> configuredNames) {
-            Set<Long> allEpochs = Set.of(1L, 2L, 3L, 4L, 5L);
-            replies.replaceAll((_, state) -> state.withSupersededEpochs(allEpochs));
+
             return new PollResult(name, replies, configuredNames);
         }
 

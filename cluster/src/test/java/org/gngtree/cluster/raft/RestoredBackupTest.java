@@ -24,13 +24,13 @@ class RestoredBackupTest {
             group.stopMembers(0, 1, 2);
             deleteLastSegment(group, leader);
 
-            assertThatThrownBy(() -> RatisLog.forceRecovery(group.createOptions(leader)))
+            assertThatThrownBy(() -> group.getOperator().forceRecovery(leader))
                     .hasMessageContaining("is damaged after position")
                     .hasMessageContaining("another coordinator");
 
             group.acceptLoss(List.of());
-            RatisLog.forceRecovery(group.createOptions(leader));
-            group.startMembers(leader);
+            group.getOperator().forceRecovery(leader);
+            group.getOperator().startRecoveredMember(leader);
             group.awaitConvergence();
         }
     }
@@ -60,6 +60,28 @@ class RestoredBackupTest {
         }
     }
 
+    @Test
+    void snapshotIsRestoredOnlyInAnEmptyDirectory() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(5);
+            byte[] snapshot = group.getStateMachine(0).captureSnapshot().get();
+            group.stopMembers(0, 1, 2);
+            assertThatThrownBy(() -> LogRecovery.restoreSnapshot(group.createOptions(0), snapshot, 0))
+                    .hasMessageContaining("needs an empty data directory");
+
+            group.eraseDisk(0);
+            Path interruptedDirectory =
+                    Files.createDirectories(group.getDirectory(0).resolve("restoring/sm"));
+            Files.write(interruptedDirectory.resolve("partial-snapshot-1"), new byte[3]);
+            LogRecovery.restoreSnapshot(group.createOptions(0), snapshot, 0);
+            group.getOperator().startRecoveredMember(0);
+            group.getOperator().joinRecoveredCluster(0, 1, 2);
+            group.stopMembers(0);
+
+            group.awaitConvergence();
+        }
+    }
+
     private static void deleteLastSegment(LoopbackGroup group, int index) throws IOException {
         Files.delete(SegmentFile.readDirectory(group.getLayout(index).getLogDirectory())
                 .getLast()
@@ -71,10 +93,10 @@ class RestoredBackupTest {
         group.startMembers(0, 1, 2);
         int leader = group.awaitLeader();
         group.stopMembers(0, 1, 2);
-        RatisLog.forceRecovery(group.createOptions(leader));
-        group.startMembers(leader);
+        group.getOperator().forceRecovery(leader);
+        group.getOperator().startRecoveredMember(leader);
         group.awaitLeader();
-        group.startMembers(group.listOthers(leader));
+        group.getOperator().joinRecoveredCluster(leader, group.listOthers(leader));
         group.awaitConvergence();
     }
 }

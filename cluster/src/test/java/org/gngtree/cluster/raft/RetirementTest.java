@@ -13,7 +13,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that a group of any size can retire a member, and that the member stays out. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -28,10 +27,10 @@ class RetirementTest {
             group.startGroup(10);
             for (int retired = 4; retired >= 2; retired--) {
                 group.stopMembers(retired);
-                removeMember(group, retired);
+                group.getOperator().removeMember(retired);
                 assertStartIsRefused(group, retired);
             }
-            removeMember(group, 1);
+            group.getOperator().removeMember(1);
             group.stopMembers(0, 1);
 
             group.startMembers(0);
@@ -49,12 +48,12 @@ class RetirementTest {
             int leader = group.startGroup(10);
             int retired = isLeader ? leader : 1 - leader;
 
-            removeMember(group, retired);
+            group.getOperator().removeMember(retired);
 
             LoopbackGroup.waitUntil("the removed member stops", () -> group.hasFailed(retired));
             group.stopMembers(retired);
             assertStartIsRefused(group, retired);
-            group.startMembers(group.addReplacement(retired));
+            group.getOperator().startVoters(group.addReplacement(retired));
             group.awaitConvergence();
         }
     }
@@ -64,7 +63,7 @@ class RetirementTest {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             group.startGroup(10);
             group.stopMembers(2);
-            removeMember(group, 2);
+            group.getOperator().removeMember(2);
             int leader = group.awaitLeader();
             group.stopMembers(0, 1);
             group.eraseDisk(leader);
@@ -84,17 +83,19 @@ class RetirementTest {
                     receiver == 3 && message.claims().values().stream().anyMatch(NameClaim::isRemoval);
             group.dropPollMessages(reportsRemoval.or(
                     (_, message) -> message.started() && message.sender().name().equals("coordinator-3")));
-            group.addNewerMember();
+            group.addMember();
             group.startMembers(3);
             group.awaitOpenPort(3);
             group.stopMembers(2);
-            removeMember(group, 2);
+            group.getOperator().removeMember(2);
 
             group.dropPollMessages(reportsRemoval);
 
             group.awaitPolls(3, 8);
+            assertThat(group.getOperator().tryAddVoter(3)).isFalse();
             assertThat(group.getLog(group.awaitLeader()).listVoters()).doesNotContain("coordinator-3");
             group.dropPollMessages((_, _) -> false);
+            group.getOperator().addVoters(3);
             group.awaitConvergence();
         }
     }
@@ -141,7 +142,6 @@ class RetirementTest {
     }
 
     @Test
-    @ExpectedToFail("K135: a coordinator that an earlier release removed joins with an empty directory")
     void emptyDiskOfMemberRetiredBeforeUpgradeIsRefused() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             retireLastMemberBeforeUpgrade(group);
@@ -162,6 +162,7 @@ class RetirementTest {
             group.restoreDisk(replacement, 2);
 
             group.startMembers(0, 1, replacement);
+            group.getOperator().addVoters(replacement);
 
             LoopbackGroup.waitUntil("the replacement votes", group.getLog(replacement)::isVoting);
             group.awaitConvergence();
@@ -169,13 +170,14 @@ class RetirementTest {
     }
 
     @Test
-    void voterThatItsSuccessorHasRemovedIsRefused() {
+    void voterThatWasRemovedForItsSuccessorIsRefused() {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             group.startGroup(10);
             group.stopMembers(1);
-            group.addNewerMember();
+            group.addMember();
             group.configureMembers(3, 0, 2, 3);
-            group.startMembers(3);
+            group.getOperator().removeMember(1);
+            group.getOperator().startVoters(3);
             group.awaitConvergence();
 
             assertStartIsRefused(group, 1);
@@ -188,11 +190,11 @@ class RetirementTest {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             group.startGroup(10);
             group.stopMembers(2);
-            removeMember(group, 2);
+            group.getOperator().removeMember(2);
             group.eraseDisk(2);
             group.configureMembers(2, 0, 1, 2);
             group.addMember();
-            group.startMembers(3);
+            group.getOperator().startVoters(3);
             group.awaitConvergence();
             group.stopMembers(3);
             group.awaitPolls(group.awaitLeader(), 3);
@@ -216,19 +218,9 @@ class RetirementTest {
     private static void retireLastMemberAndStopGroup(LoopbackGroup group) {
         group.startGroup(10);
         group.stopMembers(2);
-        removeMember(group, 2);
+        group.getOperator().removeMember(2);
         group.stopMembers(0, 1);
         IntStream.of(0, 1).forEach(index -> group.configureMembers(index, 0, 1));
-    }
-
-    /** Repeats the call on the current leader, as a node does. */
-    private static void removeMember(LoopbackGroup group, int index) {
-        LoopbackGroup.waitUntil(
-                "member " + index + " is removed",
-                () -> group.getLog(group.awaitLeader())
-                        .removeMember("coordinator-" + index)
-                        .handle((_, error) -> error == null)
-                        .join());
     }
 
     private static void assertStartIsRefused(LoopbackGroup group, int index) {

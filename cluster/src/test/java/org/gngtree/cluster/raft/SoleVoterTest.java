@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.util.Timestamp;
@@ -29,7 +30,7 @@ class SoleVoterTest {
                 // The log's writer needs this monitor before each flush.
                 synchronized (voter.getSynchronizer()) {
                     LoopbackGroup.waitUntil("the voter has appended the joint configuration", () -> {
-                        voter.observePeer(createPoll(group, follower), false, _ -> false);
+                        voter.addMember("coordinator-1", Optional.of(createPoll(group, follower)));
                         return voter.getState().position().index() > flushIndex;
                     });
                     awaitHeartbeat(voter);

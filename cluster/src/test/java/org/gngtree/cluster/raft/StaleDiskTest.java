@@ -91,8 +91,10 @@ class StaleDiskTest {
             group.assertNoLeader();
 
             group.stopMembers(2);
-            RatisLog.forceRecovery(group.createOptions(2));
-            group.startMembers(2);
+            group.getOperator().forceRecovery(2);
+            group.getOperator().startRecoveredMember(2);
+            assertThat(List.of(0, 1)).allMatch(index -> group.getOperator().adoptCluster(index, 2));
+            group.getOperator().addVoters(0, 1);
             group.awaitConvergence();
         }
     }

@@ -29,21 +29,20 @@ class StaleQuorumTest {
             group.saveDisk(0);
             group.addMember();
             group.addMember();
-
+            group.getOperator().startVoters(1, 2);
             growAndRestoreFirstMember(group);
         }
     }
 
-    /** The copy is taken before the first start, so it includes the {@link RecoveryPermit}. */
+    /** The copy is taken before the first start. */
     @Test
     void copyAfterForcedRecoveryWaitsForOtherMembers() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             group.startGroup(5);
             group.stopMembers(0, 1, 2);
-            RatisLog.forceRecovery(group.createOptions(0));
+            group.getOperator().forceRecovery(0);
             group.saveDisk(0);
-            group.startMembers(0);
-
+            completeRecovery(group);
             growAndRestoreFirstMember(group);
         }
     }
@@ -72,7 +71,7 @@ class StaleQuorumTest {
             group.assertNoLeader();
 
             recoverFirstMember(group, retainedIds);
-            group.startGroup(1);
+            completeRecovery(group);
         }
     }
 
@@ -121,7 +120,7 @@ class StaleQuorumTest {
             exposeOldCopies(group);
 
             recoverFirstMember(group, appliedIds);
-            group.startGroup(1);
+            completeRecovery(group);
         }
     }
 
@@ -137,10 +136,8 @@ class StaleQuorumTest {
             LoopbackGroup.waitUntil(
                     "the old copies answer polls",
                     () -> IntStream.of(group.listOthers(0)).allMatch(index -> group.pollMember(index) != null));
-
-            group.startMembers(0);
-
-            group.awaitConvergence();
+            group.stopMembers(group.listOthers(0));
+            completeRecovery(group);
         }
     }
 
@@ -172,7 +169,7 @@ class StaleQuorumTest {
             group.startMembers(0, 1);
             group.assertNoLeader();
             group.stopMembers(0);
-            RatisLog.forceRecovery(group.createOptions(0));
+            group.getOperator().forceRecovery(0);
             group.acceptLoss(appliedIds);
 
             group.startMembers(2, 3, 4);
@@ -181,25 +178,25 @@ class StaleQuorumTest {
         }
     }
 
+    /** Member 0 has the address of a voter of the other four, which send it their polls and entries. */
     @Test
-    void restartedMembersRememberForcedRecovery() throws IOException {
+    void recoveredMemberAndRunningGroupExchangeNoCommand() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
             group.startGroup(5);
+            List<Long> sharedIds = group.getStateMachine(0).getIds();
             group.stopMembers(0);
-            RatisLog.forceRecovery(group.createOptions(0));
-            group.isolateMember(0);
-            group.startMembers(0);
+            group.getOperator().forceRecovery(0);
+            group.awaitConvergence();
+
+            group.getOperator().startRecoveredMember(0);
             LoopbackGroup.waitUntil(
                     "member 0 leads", () -> group.getLog(0).getLeaderTerm().isPresent());
-            group.healLinks();
-            LoopbackGroup.waitUntil(
-                    "the superseded members stop",
-                    () -> IntStream.of(group.listOthers(0)).allMatch(group::hasFailed));
-            group.stopMembers(group.listIndexes());
+            group.awaitPolls(0, 5);
 
-            group.startMembers(group.listOthers(0));
-
-            assertOthersWaitForFirstMember(group);
+            assertThat(group.getStateMachine(0).getIds()).isEqualTo(sharedIds);
+            assertThat(group.hasFailed(0)).isFalse();
+            group.stopMembers(0);
+            group.awaitConvergence();
         }
     }
 
@@ -287,7 +284,7 @@ class StaleQuorumTest {
         group.saveDisk(0);
         group.addMember();
         group.addMember();
-        group.startMembers(1, 2);
+        group.getOperator().startVoters(1, 2);
         group.awaitConvergence();
         group.stopMembers(0);
         group.awaitConvergence();
@@ -342,18 +339,23 @@ class StaleQuorumTest {
 
     private static void recoverFirstMember(LoopbackGroup group, List<Long> retainedIds) throws IOException {
         group.stopMembers(group.listIndexes());
-        RatisLog.forceRecovery(group.createOptions(0));
+        group.getOperator().forceRecovery(0);
         group.acceptLoss(retainedIds);
     }
 
-    private static void assertOthersWaitForFirstMember(LoopbackGroup group) {
+    private static void assertOthersWaitForFirstMember(LoopbackGroup group) throws IOException {
         group.assertNoLeader();
-        group.startMembers(0);
+        group.stopMembers(group.listOthers(0));
+        completeRecovery(group);
+    }
+
+    private static void completeRecovery(LoopbackGroup group) throws IOException {
+        group.getOperator().startRecoveredMember(0);
+        group.getOperator().joinRecoveredCluster(0, group.listOthers(0));
         group.awaitConvergence();
     }
 
     private static void growAndRestoreFirstMember(LoopbackGroup group) throws IOException {
-        group.startMembers(1, 2);
         group.awaitConvergence();
         group.commitCommands(5);
         group.stopMembers(0, 1, 2);

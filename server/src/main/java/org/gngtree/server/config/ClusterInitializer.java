@@ -38,13 +38,28 @@ public final class ClusterInitializer {
     /** Creates a cluster with a certificate authority, node certificates and API tokens, even if it is on loopback. */
     public static ClusterConfiguration createSecureCluster(
             Path directory, List<NodeAddress> coordinators, List<NodeAddress> workers) throws IOException {
+        return createSecureCluster(directory, appendNodes(List.of(), coordinators, workers, null));
+    }
+
+    /** Creates the configuration for a test restore: the nodes of {@code source}, with another id, other keys and other tokens. */
+    public static ClusterConfiguration copyCluster(Path directory, Path source) throws IOException {
+        ClusterConfiguration original = ClusterConfiguration.read(source);
+        if (original.security() != null) {
+            return createSecureCluster(directory, original.nodes());
+        }
+        ClusterConfiguration configuration = createConfiguration(directory, null, original.nodes());
+        configuration.write(directory);
+        return configuration;
+    }
+
+    private static ClusterConfiguration createSecureCluster(Path directory, List<NodeConfiguration> nodes)
+            throws IOException {
         String adminToken = SecurityConfiguration.generateToken();
         String queryToken = SecurityConfiguration.generateToken();
         var security = new SecurityConfiguration(
                 List.of(SecurityConfiguration.hashToken(adminToken)),
                 List.of(SecurityConfiguration.hashToken(queryToken)));
-        ClusterConfiguration configuration =
-                createConfiguration(directory, security, appendNodes(List.of(), coordinators, workers, null));
+        ClusterConfiguration configuration = createConfiguration(directory, security, nodes);
         var files = new ConfigurationDirectory(directory);
         PrivateFiles.writeText(files.getAdminTokenFile(), adminToken + "\n");
         PrivateFiles.writeText(files.getQueryTokenFile(), queryToken + "\n");

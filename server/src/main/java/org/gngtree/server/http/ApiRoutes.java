@@ -17,6 +17,7 @@ final class ApiRoutes {
                         QueryRoutes.createRoutes(api),
                         OrphanRoutes.createRoutes(api),
                         UpgradeRoutes.createRoutes(api),
+                        RecoveryRoutes.createRoutes(api),
                         MemberRoutes.createRoutes(api))
                 .flatMap(List::stream)
                 .toList();

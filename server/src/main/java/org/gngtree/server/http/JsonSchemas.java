@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.gngtree.api.ApiJson;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
@@ -17,13 +18,22 @@ import tools.jackson.databind.node.ObjectNode;
 /** Derives JSON Schemas from the API's records, as {@link ApiJson} encodes them. A field is required unless it is nullable. */
 final class JsonSchemas {
     private static final Map<Class<?>, List<String>> SCALAR_TYPES_AND_FORMATS = Map.of(
-            String.class, List.of("string"),
-            Instant.class, List.of("string", "date-time"),
-            Boolean.class, List.of("boolean"),
-            Integer.class, List.of("integer", "int32"),
-            Long.class, List.of("integer", "int64"),
-            Float.class, List.of("number", "float"),
-            Double.class, List.of("number", "double"));
+            String.class,
+            List.of("string"),
+            UUID.class,
+            List.of("string", "uuid"),
+            Instant.class,
+            List.of("string", "date-time"),
+            Boolean.class,
+            List.of("boolean"),
+            Integer.class,
+            List.of("integer", "int32"),
+            Long.class,
+            List.of("integer", "int64"),
+            Float.class,
+            List.of("number", "float"),
+            Double.class,
+            List.of("number", "double"));
 
     private final ObjectNode definitions = ApiJson.MAPPER.createObjectNode();
 

@@ -14,6 +14,7 @@ final class MemberRoutes {
                         .withLoadClass(Route.LoadClass.UNLIMITED),
                 Route.createJson("GET /v1/cluster", _ -> api.getClusterStatus()),
                 Route.createJson("GET /v1/cluster/query-statistics", _ -> api.getQueryStatistics()),
+                Route.createEmpty("POST /v1/nodes/{name}/admission", request -> api.addNode(request.getString("name"))),
                 Route.createEmpty(
                         "PUT /v1/nodes/{name}/draining?enabled",
                         request -> api.setDraining(

@@ -67,12 +67,17 @@ final class OpenApiDocument {
         if (bodyType == byte[].class) {
             setContent(
                     operation.putObject("requestBody").put("required", true),
-                    "application/octet-stream",
+                    Route.BINARY,
                     schemas.createSchema(String.class).put("format", "binary"));
         } else if (bodyType != null) {
             setContent(operation.putObject("requestBody"), Route.JSON, schemas.createSchema(bodyType));
         }
-        if (route.successStatus() != 204) {
+        if (route.contentType().equals(Route.BINARY)) {
+            setContent(
+                    getSuccessResponse(operation, route),
+                    Route.BINARY,
+                    schemas.createSchema(String.class).put("format", "binary"));
+        } else if (route.successStatus() != 204) {
             setContent(getSuccessResponse(operation, route), Route.JSON, createReplySchema(description));
         }
     }

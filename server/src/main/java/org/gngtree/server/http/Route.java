@@ -26,6 +26,7 @@ record Route(
         String contentType,
         Function<Exchange, @Nullable Object> operation) {
     static final String JSON = "application/json";
+    static final String BINARY = "application/octet-stream";
 
     /**
      * Creates an admin route that replies 200 with JSON.
@@ -34,6 +35,11 @@ record Route(
      */
     static Route createJson(String signature, Function<Exchange, Object> operation) {
         return create(signature, 200, JSON, operation);
+    }
+
+    /** Creates an admin route that replies 200 with a file. */
+    static Route createBinary(String signature, Function<Exchange, byte[]> operation) {
+        return create(signature, 200, BINARY, operation::apply);
     }
 
     /** Creates an admin route that replies 202 with JSON. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -104,7 +105,9 @@ class MonitoringTest {
         var pendingWorker =
                 new ClusterStatus.Node("worker-1", NodeRole.WORKER, "a", "", false, true, false, 4, 0, null, 0, 0);
         fixture.results.put(
-                "getClusterStatus", new ClusterStatus("coordinator-0", 3, List.of(worker, pendingWorker), 2, 1, 7));
+                "getClusterStatus",
+                new ClusterStatus(
+                        "coordinator-0", 3, List.of(worker, pendingWorker), 2, 1, 7, new UUID(1, 2), 0, List.of()));
         fixture.results.put(
                 "listDatasets",
                 List.of(new DatasetStatus(

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -19,8 +20,11 @@ import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.membership.HistoryMarker;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.simulation.runtime.EventLoop;
 import org.gngtree.simulation.runtime.LogGroup;
 import org.gngtree.simulation.runtime.Machine;
@@ -179,8 +183,19 @@ public final class SimulatedCluster {
         }
         SimulatedProcess process = machine.startProcess();
         node.recordStart(getCommittedCatalog());
+        ClusterIdentity identity = new ClusterIdentity(new UUID(0, 0));
+        identity.setClusterId(
+                node.isWorker()
+                        ? HistoryMarker.findClusterId(
+                                        machine.getDisk().getFiles().keySet())
+                                .orElse(identity.getConfiguredId())
+                        : logGroup.getClusterId());
         NodeRuntime runtime = new NodeRuntime(
-                process, network.createTransport(process), machine.getDisk().openFor(process));
+                process,
+                network.createTransport(process, identity),
+                machine.getDisk().openFor(process),
+                AllowedSources.NONE,
+                identity);
         ReplicatedLog log = node.isWorker() ? null : logGroup.createMember(process);
         process.startThread(() -> {
             process.sleepNanos(getRandom().nextLong(Duration.ofSeconds(1).toNanos()));

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -43,10 +44,11 @@ public final class LogGroup {
     /** The number of committed entries that each member has received. */
     private final Map<String, Integer> storedCounts = new HashMap<>();
 
-    private final Set<Long> supersededEpochs = new TreeSet<>();
     private final Set<String> blockedNames = new TreeSet<>();
     private final Set<String> unreadableNames = new TreeSet<>();
     private @Nullable LogMember leader;
+    private UUID clusterId = new UUID(0, 0);
+    private long recoveryCount;
     private long term;
     private long electionTimeNanos;
 
@@ -86,13 +88,15 @@ public final class LogGroup {
         };
     }
 
-    /** Like {@link #backUpLog}, but the action also returns to the present epoch, as if later recoveries were abandoned. */
-    public Runnable backUpEpoch() {
+    /** Like {@link #backUpLog}, but the action also returns to the present cluster, as if later recoveries were abandoned. */
+    public Runnable backUpCluster() {
         Runnable restoreLog = backUpLog();
         long savedTerm = term;
+        UUID savedClusterId = clusterId;
         return () -> {
             restoreLog.run();
             term = savedTerm;
+            clusterId = savedClusterId;
         };
     }
 
@@ -112,24 +116,15 @@ public final class LogGroup {
                 new Entry(entry.term, rewriter.apply(entry.term, entry.command), entry.appender, entry.result)));
     }
 
-    /** Starts the next epoch, as a forced recovery of the stopped members does. */
+    /** Creates a new cluster from the log. Coordinators belong to it from their next start on; workers must adopt it. */
     public void forceRecovery() {
-        supersededEpochs.add(term / ReplicatedLog.TERMS_PER_EPOCH);
-        forceUnrelatedRecovery();
-    }
-
-    /** Starts the next epoch, as a forced recovery of a member that knows nothing of the current one does. */
-    public void forceUnrelatedRecovery() {
         leader = null;
         term += ReplicatedLog.TERMS_PER_EPOCH;
+        clusterId = new UUID(0, ++recoveryCount);
     }
 
-    public Set<Long> getSupersededEpochs() {
-        return new TreeSet<>(supersededEpochs);
-    }
-
-    void addSupersededEpochs(Set<Long> epochs) {
-        supersededEpochs.addAll(epochs);
+    public UUID getClusterId() {
+        return clusterId;
     }
 
     /** Keeps later processes of {@code name} from opening their log, as a hung disk does. They still answer other calls. */
@@ -164,7 +159,7 @@ public final class LogGroup {
         }
     }
 
-    void removeMember(String name) {
+    public void removeMember(String name) {
         members.remove(name);
     }
 
@@ -334,7 +329,9 @@ public final class LogGroup {
     private List<LogMember> listRunningMembers() {
         List<LogMember> runningMembers = new ArrayList<>();
         for (Optional<LogMember> member : members.values()) {
-            if (member.isPresent() && member.get().getProcess().isRunning()) {
+            if (member.isPresent()
+                    && member.get().getProcess().isRunning()
+                    && member.get().belongsTo(clusterId)) {
                 runningMembers.add(member.get());
             }
         }

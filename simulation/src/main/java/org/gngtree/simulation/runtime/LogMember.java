@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.membership.Peers;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -19,6 +19,7 @@ final class LogMember implements ReplicatedLog {
 
     private final SimulationRandom random;
     private final LogGroup group;
+    private final UUID clusterId;
     private final SimulatedProcess process;
     private final List<CompletableFuture<?>> pendingOperations = new ArrayList<>();
     private @Nullable StateMachine stateMachine;
@@ -31,11 +32,16 @@ final class LogMember implements ReplicatedLog {
     LogMember(SimulationRandom random, LogGroup group, SimulatedProcess process) {
         this.random = random;
         this.group = group;
+        this.clusterId = group.getClusterId();
         this.process = process;
     }
 
     SimulatedProcess getProcess() {
         return process;
+    }
+
+    boolean belongsTo(UUID otherClusterId) {
+        return clusterId.equals(otherClusterId);
     }
 
     @Override
@@ -50,14 +56,15 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
-    public Set<Long> getSupersededEpochs() {
-        return group.getSupersededEpochs();
+    public CompletableFuture<Boolean> adoptCluster(UUID adoptedId) {
+        return CompletableFuture.completedFuture(belongsTo(adoptedId));
     }
 
     @Override
-    public CompletableFuture<Void> addSupersededEpochs(Set<Long> epochs) {
-        group.addSupersededEpochs(epochs);
-        return CompletableFuture.completedFuture(null);
+    public CompletableFuture<Void> addMember(String name) {
+        return isRemoved(name)
+                ? CompletableFuture.failedFuture(new IOException("the log model adds no voters"))
+                : awaitReadBarrier();
     }
 
     @Override

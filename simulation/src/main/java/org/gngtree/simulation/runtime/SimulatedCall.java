@@ -2,8 +2,10 @@ package org.gngtree.simulation.runtime;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ final class SimulatedCall {
     private final EventLoop loop;
     private final SimulatedNetwork network;
     private final SimulatedProcess client;
+    private final ClusterIdentity clientIdentity;
+    private final UUID clusterId;
     private final Machine server;
     private final SimulatedProcess serverProcess;
     private final String target;
@@ -32,10 +36,18 @@ final class SimulatedCall {
     private long lastContactNanos;
     private boolean finished;
 
-    SimulatedCall(EventLoop loop, SimulatedNetwork network, SimulatedProcess client, Machine server, String target) {
+    SimulatedCall(
+            EventLoop loop,
+            SimulatedNetwork network,
+            SimulatedProcess client,
+            ClusterIdentity clientIdentity,
+            Machine server,
+            String target) {
         this.loop = loop;
         this.network = network;
         this.client = client;
+        this.clientIdentity = clientIdentity;
+        this.clusterId = clientIdentity.getClusterId();
         this.server = server;
         this.serverProcess = server.getProcess();
         this.target = target;
@@ -82,6 +94,11 @@ final class SimulatedCall {
         SimulatedNetwork.Listener listener = network.findListener(server);
         if (listener == null || !listener.process().equals(serverProcess)) {
             transmitMessage(server, client.getMachine(), 0, () -> failCall("connection refused"));
+            return;
+        }
+        if (!clusterId.equals(listener.identity().getClusterId())) {
+            clientIdentity.recordOffer(server.getName(), listener.identity().createOffer());
+            transmitMessage(server, client.getMachine(), 0, () -> failCall("it belongs to another cluster"));
             return;
         }
         serverProcess.scheduleEvent(

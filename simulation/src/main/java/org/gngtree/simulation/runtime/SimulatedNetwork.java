@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +39,13 @@ public final class SimulatedNetwork {
     }
 
     /** Returns the transport of {@code process}. */
-    public Transport createTransport(SimulatedProcess process) {
+    public Transport createTransport(SimulatedProcess process, ClusterIdentity identity) {
         return new Transport() {
             @Override
             public CompletableFuture<byte[]> sendRequest(
                     String address, TrafficClass trafficClass, String target, byte[] request) {
                 Machine server = Objects.requireNonNull(machines.get(address), () -> "unknown address " + address);
-                SimulatedCall call = new SimulatedCall(loop, SimulatedNetwork.this, process, server, target);
+                SimulatedCall call = new SimulatedCall(loop, SimulatedNetwork.this, process, identity, server, target);
                 for (CallDelay delay : callDelays) {
                     if (delay.method.equals(Rpc.removeDestination(target))
                             && delay.isSender.test(process.getMachine().getName())) {
@@ -56,7 +57,7 @@ public final class SimulatedNetwork {
 
             @Override
             public void startListening(Handler handler) {
-                listeners.put(process.getMachine().getName(), new Listener(process, handler));
+                listeners.put(process.getMachine().getName(), new Listener(process, identity, handler));
             }
         };
     }
@@ -127,7 +128,7 @@ public final class SimulatedNetwork {
 
     private record CallDelay(Predicate<String> isSender, String method, Duration duration) {}
 
-    record Listener(SimulatedProcess process, Transport.Handler handler) {}
+    record Listener(SimulatedProcess process, ClusterIdentity identity, Transport.Handler handler) {}
 
     /** Selects the packets to drop, by the names of their machines. */
     @FunctionalInterface

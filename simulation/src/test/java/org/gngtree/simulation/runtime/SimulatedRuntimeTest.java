@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Transport;
@@ -85,13 +87,15 @@ class SimulatedRuntimeTest {
         Machine server = createMachine(loop, "server");
         network.addMachine(server);
         List<String> handledMethods = new ArrayList<>();
-        network.createTransport(server.getProcess()).startListening((method, request) -> {
-            handledMethods.add(method);
-            return CompletableFuture.completedFuture(request);
-        });
+        network.createTransport(server.getProcess(), new ClusterIdentity(new UUID(0, 0)))
+                .startListening((method, request) -> {
+                    handledMethods.add(method);
+                    return CompletableFuture.completedFuture(request);
+                });
         network.addPartition((source, _) -> source.equals("server"));
 
-        CompletableFuture<byte[]> reply = network.createTransport(client.getProcess())
+        CompletableFuture<byte[]> reply = network.createTransport(
+                        client.getProcess(), new ClusterIdentity(new UUID(0, 0)))
                 .sendRequest("server", Transport.TrafficClass.INTERACTIVE, "echo", new byte[1]);
         advanceClock(loop, 60);
 

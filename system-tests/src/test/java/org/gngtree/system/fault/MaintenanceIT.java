@@ -70,7 +70,7 @@ class MaintenanceIT {
                     cluster.removeNode(coordinator);
                     scenario.logEvent("removed " + coordinator);
                     scenario.awaitWrites();
-                    cluster.startNodes(List.of(coordinator));
+                    cluster.addCoordinator(coordinator);
                 }
             });
         });

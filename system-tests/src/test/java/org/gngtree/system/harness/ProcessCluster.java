@@ -121,6 +121,10 @@ public final class ProcessCluster implements AutoCloseable {
         for (NodeProcess node : startedNodes) {
             node.startProcess();
         }
+        awaitReady(startedNodes);
+    }
+
+    private void awaitReady(List<NodeProcess> startedNodes) throws Exception {
         for (NodeProcess node : startedNodes) {
             Waiting.waitUntil(
                     node + " to be ready",
@@ -168,6 +172,21 @@ public final class ProcessCluster implements AutoCloseable {
                             .isIn(204, 404, 409, 503));
             return !isMember(node);
         });
+    }
+
+    /** Starts a coordinator that is no voter, and adds it. */
+    public void addCoordinator(NodeProcess node) throws Exception {
+        node.startProcess();
+        Waiting.waitUntil(
+                node + " to be added",
+                () -> probe.sendRequest(
+                                node.getEndpoint(),
+                                "POST",
+                                "/v1/nodes/" + node + "/admission",
+                                HttpRequest.BodyPublishers.noBody())
+                        .filter(response -> response.statusCode() == 204)
+                        .isPresent());
+        awaitReady(List.of(node));
     }
 
     private boolean isMember(NodeProcess node) throws Exception {

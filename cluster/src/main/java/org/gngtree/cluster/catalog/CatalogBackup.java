@@ -1,0 +1,55 @@
+package org.gngtree.cluster.catalog;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.gngtree.core.data.CorruptDataException;
+
+/**
+ * A catalog as one file: the magic line, the catalog in the {@link CatalogFormat}, and the big-endian CRC32C of both.
+ *
+ * @param snapshot the encoded catalog
+ * @param epoch the number of its {@link Epoch}
+ */
+public record CatalogBackup(byte[] snapshot, long epoch) {
+    private static final byte[] MAGIC = "gngtree catalog backup\n".getBytes(StandardCharsets.US_ASCII);
+
+    public static byte[] encodeCatalog(Catalog catalog) {
+        byte[] snapshot = CatalogFormat.encodeSnapshot(catalog);
+        return ByteBuffer.allocate(MAGIC.length + snapshot.length + Integer.BYTES)
+                .put(MAGIC)
+                .put(snapshot)
+                .putInt(computeChecksum(snapshot))
+                .array();
+    }
+
+    /** Throws unless {@code file} is an intact backup that this release can decode. */
+    public static CatalogBackup readFile(Path file) throws IOException {
+        byte[] bytes;
+        try (InputStream input = Files.newInputStream(file)) {
+            if (!Arrays.equals(input.readNBytes(MAGIC.length), MAGIC)) {
+                throw new CorruptDataException(file + " is not a file that 'gngtree backup' has written");
+            }
+            bytes = input.readAllBytes();
+        }
+        byte[] snapshot = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+        if (snapshot.length == 0 || ByteBuffer.wrap(bytes).getInt(snapshot.length) != computeChecksum(snapshot)) {
+            throw new CorruptDataException("the backup " + file + " is corrupt or truncated");
+        }
+        return new CatalogBackup(
+                snapshot,
+                CatalogFormat.decodeValue(snapshot, Catalog.class).findEpoch().number());
+    }
+
+    private static int computeChecksum(byte[] snapshot) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(MAGIC);
+        checksum.update(snapshot);
+        return (int) checksum.getValue();
+    }
+}
