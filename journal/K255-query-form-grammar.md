@@ -17,11 +17,12 @@ K11, K58 and K138 each added to that list.
 | Choose the reading that has the dataset's dimension | Rejected: `0,05` has the right length at dimension 2, which is this bug |
 | A grammar that every character must match | Chosen |
 
-**Fix.** A vector is an optional wrapper around a list with one separator, and each field must be a number from its first character to its last. A field with a leading zero
+**Fix.** A vector is an optional wrapper around a list, and each field must be a number from its first character to its last. A field with a leading zero
 after a comma or a space is what splitting leaves of one number, so it is refused.
 
 **Limit.** `1,5` and `100,200` at dimension 2 are two values. Refusing them would refuse the most common way to type a short vector.
 
-**Cost.** Lists that mix separators, such as `1,2, 3` or `1;2 3`, and zero-padded values between commas or spaces are refused.
+**Wrong guess.** The first grammar allowed one separator per list. That refused `[0.5, -0.25 0;1e-1]`, which has one reading, and which `MonitoringIT` types.
+One separator is now required only where a comma or a space may lie inside a number, so `1,2, 3` is refused and `1;2 3` is not.
 
 **Test.** `QueryFormIT.refusesAFormThatIsNotListed`.

@@ -12,8 +12,12 @@ const WRAPPED_NUMBER = /^(?:"(.*)"|'(.*)'|np\.(?:float|u?int)\d+\((.*)\))$/;
 const LINE_BREAK = /\n/;
 const SPACES = /(?<![, ]) +(?![, ])/;
 const COMMA = /,/;
+const MIXED_SEPARATORS = /[ \r]*[,;][ \r]*| +/;
 
-/** A list has one separator: the first of these that occurs in it. */
+/** Cells of a spreadsheet, or a comma or space that may lie inside a number. Only a list without these may mix separators. */
+const NEEDS_SINGLE_SEPARATOR = /[\t\n]|\d,\d|(?<![\d.])\d{1,3} \d{3}(?!\d)/;
+
+/** The separator of such a list is the first of these that occurs in it. */
 const SEPARATORS = [/;/, /\t/, LINE_BREAK, /(?<=["']) *, *(?=["'])/, SPACES, COMMA];
 
 /** Returns the numbers of `text`, or throws an error that starts with `name`. */
@@ -25,7 +29,7 @@ export function parseVector(name, text) {
   if (list === '') {
     throw new Error(`${name} is empty`);
   }
-  const separator = SEPARATORS.find((candidate) => candidate.test(list)) ?? LINE_BREAK;
+  const separator = NEEDS_SINGLE_SEPARATOR.test(list) ? SEPARATORS.find((candidate) => candidate.test(list)) : MIXED_SEPARATORS;
   const fields = list.split(separator).map((field) => field.trim().replace(WRAPPED_NUMBER, '$1$2$3'));
   checkSingleRow(name, list, separator, fields);
   if (fields.includes('')) {
