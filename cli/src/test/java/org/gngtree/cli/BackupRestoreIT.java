@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.core.io.DurableFiles;
 import org.gngtree.server.DataDirectory;
 import org.gngtree.server.config.ClusterConfiguration;
@@ -41,7 +42,7 @@ class BackupRestoreIT {
         launcher = Launcher.create(directory);
         original = new RecoverySteps(launcher, directory.resolve("original"));
         backup = directory.resolve("catalog.backup");
-        runClusterCommand(original, "start", "--coordinators=3", "--workers=2");
+        runClusterCommand(original, "start", FreePorts.createPortOption(), "--coordinators=3", "--workers=2");
         appendAndBuild("worker-0");
         runApiCommand("worker-0", "backup", backup);
         appendAndBuild("worker-0");

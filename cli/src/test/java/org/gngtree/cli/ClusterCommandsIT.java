@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.AfterEach;
@@ -42,7 +43,7 @@ class ClusterCommandsIT {
 
     @Test
     void importsBuildsQueriesAndManagesDataset() throws Exception {
-        runClusterCommand("start", "--coordinators", 1, "--workers", 2);
+        runClusterCommand("start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 2);
         Path rows = directory.resolve("rows.fbin");
         Path queries = QueryFiles.writeMixedQueries(directory);
         CommandResult.runInProcess("generate", rows, "--count", 5000, "--distribution", "uniform", "--dimension", 4)
@@ -91,7 +92,7 @@ class ClusterCommandsIT {
 
     @Test
     void returnsLabelsRemovesFilesAndKeepsASchedule() throws Exception {
-        runClusterCommand("start", "--coordinators", 1, "--workers", 1);
+        runClusterCommand("start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 1);
         List<String> texts = List.of("<b>\"&'</b> +%20", "../a\\b?c=d#指纹\n\033[2J");
         try (GngTreeClient client = new GngTreeClient(ClientOptions.create(List.of(endpoints.split(",", -1))))) {
             long importId =
@@ -126,7 +127,8 @@ class ClusterCommandsIT {
 
     @Test
     void restartsOnlyTheNodesThatAreDown() throws Exception {
-        JsonNode started = runClusterCommand("start", "--coordinators", 1, "--workers", 2, "--zones", 2);
+        JsonNode started = runClusterCommand(
+                "start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 2, "--zones", 2);
         List<String> pids = started.findValuesAsString("pid");
         assertThat(started.findValuesAsString("zone")).containsExactly("zone-0", "zone-0", "zone-1");
         assertThat(started.findValuesAsString("leader")).containsExactly("true", "false", "false");
@@ -165,7 +167,7 @@ class ClusterCommandsIT {
 
     @Test
     void takesEndpointTokenAndCertificateFromTheEnvironment() throws Exception {
-        runClusterCommand("start", "--coordinators", 1, "--workers", 1);
+        runClusterCommand("start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 1);
         List<String> addresses = List.of(endpoints.replace("http://", "").split(","));
         runClusterCommand("stop");
         clusterDirectory = directory.resolve("secure");
@@ -196,8 +198,9 @@ class ClusterCommandsIT {
 
     @Test
     void stopEndsNodesWithoutPidFilesAndFailsForNodesThatItCannotFind() throws Exception {
-        List<String> pids =
-                runClusterCommand("start", "--coordinators", 1, "--workers", 1).findValuesAsString("pid");
+        List<String> pids = runClusterCommand(
+                        "start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 1)
+                .findValuesAsString("pid");
         // A running coordinator would exit at its next write to the moved directory.
         sendSignal("STOP", String.join(" ", pids));
         Path movedDirectory = Files.move(clusterDirectory, directory.resolve("moved"));
@@ -311,7 +314,7 @@ class ClusterCommandsIT {
     /** Follows the manual's procedure twice with one backup, which has no record of the first recovery. */
     @Test
     void repeatedRestoreReusesNoId() throws Exception {
-        runClusterCommand("start", "--coordinators", 1, "--workers", 1);
+        runClusterCommand("start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 1);
         long lastFileId = appendFile();
         runClusterCommand("stop");
         Path nodes = clusterDirectory.resolve("nodes");

@@ -24,6 +24,7 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
+import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.reader.ReadOptions;
@@ -68,6 +69,7 @@ class ImportIT {
                         "start",
                         "--directory",
                         directory.resolve("cluster"),
+                        FreePorts.createPortOption(),
                         "--coordinators",
                         1,
                         "--workers",

@@ -31,6 +31,7 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.AfterAll;
@@ -73,7 +74,15 @@ class MemoryOverloadIT {
         launcher = Launcher.create(directory)
                 .withVariable(
                         "GNGTREE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=2 " + (IS_FULL_SIZE ? "-Xmx1g" : "-Xmx512m"));
-        clusterStatus = launcher.runCommand("cluster", "start", "--directory", "cluster", "--workers", 3, "--json")
+        clusterStatus = launcher.runCommand(
+                        "cluster",
+                        "start",
+                        "--directory",
+                        "cluster",
+                        FreePorts.createPortOption(),
+                        "--workers",
+                        3,
+                        "--json")
                 .parseJson();
         endpoints = clusterStatus
                 .get("endpoints")

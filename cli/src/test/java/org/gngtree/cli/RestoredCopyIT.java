@@ -39,7 +39,8 @@ class RestoredCopyIT {
     void copyAndOriginalDoNotAffectEachOther(@Nullable Long generation) throws Exception {
         Path original = directory.resolve("original");
         Path copy = directory.resolve("copy");
-        appendRows(runClusterCommand("start", original, "--coordinators=3", "--workers=1"));
+        appendRows(
+                runClusterCommand("start", original, FreePorts.createPortOption(), "--coordinators=3", "--workers=1"));
         runClusterCommand("stop", original);
         assertThat(new ProcessBuilder("cp", "-a", original.toString(), copy.toString())
                         .start()

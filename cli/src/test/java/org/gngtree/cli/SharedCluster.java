@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
+import org.gngtree.cli.loopback.FreePorts;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import tools.jackson.databind.JsonNode;
 
@@ -25,6 +26,7 @@ record SharedCluster(Path root, Launcher launcher, String endpoint) implements A
                             "start",
                             "--directory",
                             root.resolve("cluster"),
+                            FreePorts.createPortOption(),
                             "--coordinators=1",
                             "--workers=1",
                             "--json")

@@ -3,6 +3,7 @@ package org.gngtree.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.gngtree.cli.loopback.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,7 +20,16 @@ class SmallLeafIT {
                 "local", "build", "rows.fbin", "--output", "index", "--leaf-size", 1, "--threads", 1, "--json");
         try {
             CommandResult start = launcher.runCommand(
-                    "cluster", "start", "--directory", "cluster", "--coordinators", 1, "--workers", 1, "--json");
+                    "cluster",
+                    "start",
+                    "--directory",
+                    "cluster",
+                    FreePorts.createPortOption(),
+                    "--coordinators",
+                    1,
+                    "--workers",
+                    1,
+                    "--json");
             Launcher client = launcher.withVariable(
                     "GNGTREE_ENDPOINT", start.parseJson().at("/endpoints/0").asString());
             client.runCommand("dataset", "import", "prints", "rows.fbin").assertSuccess();

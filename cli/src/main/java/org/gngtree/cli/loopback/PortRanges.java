@@ -20,12 +20,8 @@ final class PortRanges {
 
     /** Returns the start of a free range. It is random, so that concurrent and stopped clusters rarely collide. */
     static int findFreeRange(int portCount) {
-        return findFreeRange(portCount, NodeAddress.DEFAULT_PORT, END_PORT);
-    }
-
-    static int findFreeRange(int portCount, int minPort, int endPort) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            int firstPort = ThreadLocalRandom.current().nextInt(minPort, endPort - portCount);
+            int firstPort = ThreadLocalRandom.current().nextInt(NodeAddress.DEFAULT_PORT, END_PORT - portCount);
             if (findUsedPort(NodeAddress.LOOPBACK_HOST, firstPort, portCount).isEmpty()) {
                 return firstPort;
             }
