@@ -48,6 +48,7 @@ Directories of earlier releases all have the id of `cluster.json`, whatever reco
 missed such a recovery rejoins. An unused recovery of an earlier release refuses to start. `KnownEpochs` is gone; a rule that a sole voter yields to a group of a lower
 epoch was considered in its place, but a new member that restarts while it catches up looks like such a group.
 
+A stopping member no longer sends its last state to its witness, which only kept a later recovery from counting as abandoned.
 One yielding rule remains, because it needs no recovery: an old copy of a sole voter stops only itself ([K73](K73-old-disk-and-configuration.md)).
 
 ## What failed

@@ -42,7 +42,6 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private volatile boolean isAdopted;
     private volatile MemberStorage storage;
     private volatile @Nullable RatisMember member;
-    private volatile Runnable witnessNotification = () -> {};
 
     MemberStarter(RatisOptions options, ReplicatedLog.Peers peers, Consumer<Throwable> failureHandler)
             throws IOException {
@@ -111,7 +110,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
     }
 
     private synchronized void moveStorage(UUID clusterId) throws IOException {
-        StorageLayout.fromOptions(options).moveToCluster(clusterId);
+        storage.getLayout().moveToCluster(clusterId);
         storage = MemberStorage.openStorage(options, false);
     }
 
@@ -258,15 +257,6 @@ final class MemberStarter implements PeerPoller.LocalMember {
         failureHandler.accept(cause);
     }
 
-    /**
-     * Sends the contradicted state to the witness that has stopped this member, if any, because the process may end
-     * before its reply to that witness is sent. A recovery that is forced on a member that has not seen the conflict
-     * counts as abandoned if another log is longer.
-     */
-    void notifyWitness() {
-        witnessNotification.run();
-    }
-
     /** Stores the sender's name, and then stops a started member. */
     private synchronized void recordWitness(PeerMessage message) {
         // A concurrent start may have discarded the contradicted log.
@@ -274,7 +264,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
             try {
                 storage.addWitness(message.sender().name());
                 if (isStarted()) {
-                    witnessNotification = poller.prepareNotification(message.sender());
+
                     failureHandler.accept(new IOException(contradiction));
                 }
             } catch (IOException exception) {

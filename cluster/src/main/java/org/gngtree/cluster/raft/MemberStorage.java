@@ -69,12 +69,13 @@ final class MemberStorage {
                 && flushedIndex > scan.getPosition().index();
         if (allowLoss) {
             checkNoOverlap(options, readOverlappingNames(layout));
-            checkNoOverlap(options, SegmentFile.listStaleOpenSegments(layout.getLogDirectory()));
+            checkNoOverlap(options, SegmentFile.listMixedSegments(layout.getLogDirectory()));
         }
         if (scan.damaged() || lacksFlushedEntry) {
+            List<String> overlappingNames = SegmentFile.listMixedSegments(layout.getLogDirectory());
             boolean isSoleMember = voters.size() <= 1 && options.members().size() == 1;
-            if (allowLoss || isSoleMember) {
-                checkNoOverlap(options, scan.overlappingNames());
+            if (isSoleMember) {
+                checkNoOverlap(options, overlappingNames);
             }
             if (!allowLoss && isSoleMember) {
                 throw new CorruptDataException(
@@ -86,7 +87,7 @@ final class MemberStorage {
                     options.directory(),
                     scan.getPosition());
             copyToBackup(layout);
-            writeDamageMarker(layout, scan.overlappingNames());
+            writeDamageMarker(layout, overlappingNames);
         }
         // A recovered cluster began with a log, so its empty members must never form a new group.
         if (scan.getPosition().equals(LogPosition.EMPTY)
@@ -163,7 +164,7 @@ final class MemberStorage {
         DurableFiles.renameFile(layout.groupDirectory(), layout.getBackupDirectory());
         DurableFiles.createDirectories(layout.getLogDirectory());
         DurableFiles.createDirectories(layout.getSnapshotDirectory());
-        retainFiles(new StorageScan(null, List.of(), false, List.of()));
+        retainFiles(new StorageScan(null, List.of(), false));
         state = new MemberState(
                 state.term(), LogPosition.EMPTY, List.of(), List.of(), state.integrity(), List.of(), state.witnesses());
     }
@@ -203,7 +204,6 @@ final class MemberStorage {
         DurableFiles.writeFile(layout.getTermFile(), content.getBytes(StandardCharsets.UTF_8));
     }
 
-    /** A segment is closed or truncated by a rename, so no crash leaves two segments with the same first index. */
     private static void checkNoOverlap(RatisOptions options, List<String> overlappingNames) throws IOException {
         if (!overlappingNames.isEmpty()) {
             throw new CorruptDataException(

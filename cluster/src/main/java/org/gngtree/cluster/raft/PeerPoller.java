@@ -112,21 +112,6 @@ final class PeerPoller {
         return createResult(replies);
     }
 
-    /** Captures the current state. The returned action sends it to {@code member}, and waits for a reply or a failure. */
-    Runnable prepareNotification(Member member) {
-        byte[] request = createMessage(0);
-        return () -> sendRequest(member, request)
-                .exceptionally(error -> {
-                    LOGGER.warn(
-                            "{} did not confirm the last state of {}: {}",
-                            member.name(),
-                            options.name(),
-                            error.toString());
-                    return null;
-                })
-                .join();
-    }
-
     private CompletableFuture<byte[]> sendRequest(Member member, byte[] request) {
         return peers.sendMessage(member.transportAddress(), request)
                 .orTimeout(EXTENDED_REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

@@ -205,13 +205,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     private void handleFailure() {
-        MemberStarter starter = memberStarter;
         try {
-            if (starter != null) {
-                starter.notifyWitness();
-            }
-        } finally {
             options.onFatalError().run();
+        } finally {
             failureHandled.countDown();
         }
     }

@@ -57,15 +57,21 @@ record SegmentFile(
         return segments;
     }
 
-    /** Returns the names of the open segments with entries that another segment follows, which stem from an older copy of the log. */
-    static List<String> listStaleOpenSegments(Path directory) throws IOException {
+    /**
+     * Returns the names of the segments that show a mix of two copies of the log. A segment is closed or truncated by a rename, so
+     * no crash leaves two with the same first index, or an open one before another.
+     */
+    static List<String> listMixedSegments(Path directory) throws IOException {
         List<SegmentFile> segments = readDirectory(directory);
         return segments.stream()
-                .filter(segment -> isOpenSegment(segment.file)
-                        && !segment.terms.isEmpty()
-                        && segment.firstIndex < segments.getLast().firstIndex)
+                .filter(segment -> !segment.terms.isEmpty() && segments.stream().anyMatch(segment::isOverlappedBy))
                 .map(segment -> segment.file.getFileName().toString())
                 .toList();
+    }
+
+    private boolean isOverlappedBy(SegmentFile other) {
+        return !other.file.equals(file)
+                && (isOpenSegment(file) ? other.firstIndex >= firstIndex : other.firstIndex == firstIndex);
     }
 
     /** Returns whether {@code file} is the segment that Ratis appends to. */

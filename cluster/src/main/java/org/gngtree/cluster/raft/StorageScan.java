@@ -19,10 +19,9 @@ import org.slf4j.LoggerFactory;
  * without a gap. To the other members, a damaged disk is then the same as an old copy.
  *
  * @param damaged whether the files show that entries beyond {@link #getPosition} were fsynced
- * @param overlappingNames the file names of two segments with the same first index if the log ends there, or else empty
+ *
  */
-record StorageScan(
-        @Nullable SnapshotFile snapshot, List<SegmentFile> segments, boolean damaged, List<String> overlappingNames) {
+record StorageScan(@Nullable SnapshotFile snapshot, List<SegmentFile> segments, boolean damaged) {
     /** Reads the files without modifying them. */
     static StorageScan scanFiles(StorageLayout layout) throws IOException {
         // A crash during a snapshot installation leaves the snapshots in temporary directories.
@@ -33,16 +32,11 @@ record StorageScan(
         List<SegmentFile> segments = new ArrayList<>();
         long nextIndex = base.index() + 1;
         boolean damaged = false;
-        List<String> overlappingNames = List.of();
+
         for (SegmentFile segment : SegmentFile.readDirectory(layout.getLogDirectory())) {
             if (segment.firstIndex() > nextIndex || (!segments.isEmpty() && segment.firstIndex() < nextIndex)) {
                 damaged |= !segment.terms().isEmpty();
-                if (!segments.isEmpty()
-                        && segment.firstIndex() == segments.getLast().firstIndex()) {
-                    overlappingNames = Stream.of(segments.getLast(), segment)
-                            .map(overlapping -> overlapping.file().getFileName().toString())
-                            .toList();
-                }
+
                 break;
             }
             damaged = segment.damaged();
@@ -55,7 +49,7 @@ record StorageScan(
             }
         }
         damaged |= !snapshotFiles.isEmpty() && SnapshotFile.parseIndex(snapshotFiles.getFirst()) >= nextIndex;
-        return new StorageScan(snapshot, segments, damaged, overlappingNames);
+        return new StorageScan(snapshot, segments, damaged);
     }
 
     LogPosition getPosition() {
