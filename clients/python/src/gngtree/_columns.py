@@ -18,13 +18,18 @@ from ._tables import Table, open_table
 
 @dataclass(frozen=True)
 class ColumnOptions:
-    """The column arguments of `Dataset.import_rows`. `has_labels` tells whether it got the argument `labels`."""
+    """The column arguments of `Dataset.import_rows`. `has_labels` tells whether it got the argument `labels`.
+
+    `separate_attributes` holds the columns of the argument `attributes`.
+    """
 
     vector_columns: Sequence[str] = ()
     label_column: str | None = None
     column_map: Mapping[str, str] = field(default_factory=dict)
     allow_integer_columns: bool = False
     has_labels: bool = False
+    attribute_columns: Sequence[str] = ()
+    separate_attributes: Mapping[str, Any] = field(default_factory=dict)
 
 
 class BoundRows(NamedTuple):
@@ -34,15 +39,21 @@ class BoundRows(NamedTuple):
     vector_columns: Sequence[str] = ()
     label_column: str | None = None
     labels: list[Any] | None = None
+    attributes: Sequence[tuple[str, Any]] = ()
 
 
 def bind_rows(rows: ArrayLike, options: ColumnOptions, find_status: Callable[[], DatasetStatus | None]) -> BoundRows:
     """Calls `find_status` only if `rows` has column names. That returns None before the first import."""
     table = open_table("rows", rows)
-    selects_columns = bool(options.vector_columns or options.label_column is not None or options.column_map)
+    selects_columns = bool(
+        options.vector_columns or options.label_column is not None or options.column_map or options.attribute_columns
+    )
     if table is None:
         if selects_columns:
-            raise TypeError("vector_columns, label_column and column_map need rows with named columns, got an array")
+            raise TypeError(
+                "attribute_columns, vector_columns, label_column and column_map"
+                " need rows with named columns, got an array"
+            )
         return BoundRows(check_array("rows", rows, 2))
     if options.has_labels and options.label_column is not None:
         raise TypeError("pass at most one of labels and label_column")
@@ -59,14 +70,27 @@ def bind_rows(rows: ArrayLike, options: ColumnOptions, find_status: Callable[[],
     if label_column is None and status is not None and not options.has_labels:
         label_column = status.label_column
     label_indexes = _find_columns("rows", names, [] if label_column is None else [label_column])
+    attribute_names = _select_attribute_names(options, status)
+    attribute_indexes = _find_columns("rows", names, attribute_names)
+    attributes = list(zip(attribute_names, map(table.select_column, attribute_indexes), strict=True))
+    other_indexes = label_indexes + attribute_indexes
     vector_columns = options.vector_columns or _select_vector_columns(
-        "rows", table, names, label_indexes, status, options.allow_integer_columns
+        "rows", table, names, other_indexes, status, options.allow_integer_columns
     )
-    vectors = _read_vectors("rows", table, names, vector_columns, label_indexes)
+    vectors = _read_vectors("rows", table, names, vector_columns, other_indexes)
     if not label_indexes:
-        return BoundRows(vectors, vector_columns)
+        return BoundRows(vectors, vector_columns, attributes=attributes)
     labels = [str(label) if type(label) is int else label for label in table.read_column(label_indexes[0]).tolist()]
-    return BoundRows(vectors, vector_columns, label_column, labels)
+    return BoundRows(vectors, vector_columns, label_column, labels, attributes)
+
+
+def _select_attribute_names(options: ColumnOptions, status: DatasetStatus | None) -> list[str]:
+    """Returns the requested attribute columns, and those of the schema that the caller supplies in no other way."""
+    supplied_keys = set(map(_normalize_name, [*options.attribute_columns, *options.separate_attributes]))
+    stored_names = [] if status is None else [name for name, _ in status.attribute_columns]
+    return [name for name in stored_names if _normalize_name(name) not in supplied_keys] + list(
+        options.attribute_columns
+    )
 
 
 def bind_queries(
@@ -76,10 +100,11 @@ def bind_queries(
     table = open_table(name, queries)
     if table is None or _is_matrix(table, status := get_status()):
         return check_array(name, queries, *allowed_axis_counts)
-    label_key = None if status.label_column is None else _normalize_name(status.label_column)
-    label_indexes = [index for index, text in enumerate(table.names) if _normalize_name(text) == label_key]
-    vector_columns = _select_vector_columns(name, table, table.names, label_indexes, status, False)
-    vectors = _read_vectors(name, table, table.names, vector_columns, label_indexes)
+    other_names = [status.label_column, *dict(status.attribute_columns)]
+    other_keys = {_normalize_name(text) for text in other_names if text is not None}
+    other_indexes = [index for index, text in enumerate(table.names) if _normalize_name(text) in other_keys]
+    vector_columns = _select_vector_columns(name, table, table.names, other_indexes, status, False)
+    vectors = _read_vectors(name, table, table.names, vector_columns, other_indexes)
     return check_array(name, vectors[0] if table.is_single_row else vectors, *allowed_axis_counts)
 
 

@@ -4,11 +4,13 @@ import operator
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import cache, partial
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._arrays import round_to_float32
+from ._attributes import AttributeTable, list_attribute_columns, split_table
 from ._columns import ColumnOptions, bind_queries, bind_rows
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
@@ -16,6 +18,7 @@ from ._generations import KnownGenerations
 from ._import import ImportOptions, LabelSequence, import_rows
 from ._limits import MAX_K
 from ._records import (
+    AttributeValue,
     Build,
     DatasetStatus,
     ImportedFile,
@@ -27,7 +30,7 @@ from ._records import (
 from ._request import Request, create_idempotency_header, encode_json
 from ._results import Hits, Neighbors, merge_pages, stack_neighbors
 from ._revisions import KnownRevisions
-from ._search import collect_hits, iterate_neighbors, iterate_pages
+from ._search import QuerySender, collect_hits, iterate_neighbors, iterate_pages
 
 # Bounds the size of a reply, which both sides hold in memory.
 _DEFAULT_PAGE_SIZE = 250_000
@@ -39,6 +42,7 @@ class Dataset:
     Every search is exact and is answered by one version of the index, however many requests it takes. `version`
     selects that version, and `min_version` is the oldest one that may answer; the default is the latest one.
     `min_revision` is the oldest revision that may answer; the client raises it to the highest of its earlier answers.
+    `attributes` names the attribute columns whose values come with each hit.
     Coordinates are rounded to float32, and distances are squared Euclidean distances in float64.
     The columns of a data frame and the elements of a Series are matched to the dataset's column names.
     """
@@ -76,6 +80,8 @@ class Dataset:
         *,
         vector_columns: str | Sequence[str] = (),
         label_column: str | None = None,
+        attribute_columns: str | Sequence[str] = (),
+        attributes: AttributeTable | None = None,
         column_map: Mapping[str, str] | None = None,
         allow_integer_columns: bool = False,
         file_name: str | None = None,
@@ -91,6 +97,9 @@ class Dataset:
             vector_columns: The columns that form the vector. By default they are the schema's, and in a first import
                 the only list, or all columns if each holds a fraction.
             label_column: The column that holds the labels. By default it is the schema's.
+            attribute_columns: Columns to store as attributes, in addition to the schema's.
+            attributes: Attribute columns that are not in `rows`, as a dictionary of sequences or as a data frame.
+                A value is a string, a 64-bit integer, a date or None.
             column_map: The name in `rows` of each column of the dataset that has another name there.
             allow_integer_columns: Whether the default vector may include columns that hold no fraction.
             file_name: The name under which `list_files` shows these rows.
@@ -98,15 +107,23 @@ class Dataset:
             allow_rounding: Whether to accept values that float32 changes by 1 or more, or merges.
         """
         column_options = ColumnOptions(
-            [vector_columns] if isinstance(vector_columns, str) else list(map(str, vector_columns)),
+            _list_names(vector_columns),
             None if label_column is None else str(label_column),
             {str(name): str(source_name) for name, source_name in (column_map or {}).items()},
             allow_integer_columns,
             has_labels=labels is not None,
+            attribute_columns=_list_names(attribute_columns),
+            separate_attributes={} if attributes is None else split_table(attributes),
         )
-        bound = bind_rows(rows, column_options, self._find_status)
+        find_status = cache(self._find_status)
+        bound = bind_rows(rows, column_options, find_status)
+        typed_attributes = list_attribute_columns(
+            [*bound.attributes, *column_options.separate_attributes.items()], len(bound.vectors), find_status
+        )
         snapshot = self._generations.get_snapshot()
-        options = ImportOptions(file_name, list(bound.vector_columns), bound.label_column, normalize, allow_rounding)
+        options = ImportOptions(
+            file_name, list(bound.vector_columns), bound.label_column, normalize, allow_rounding, typed_attributes
+        )
         status = import_rows(
             self._caller, self._path, bound.vectors, bound.labels if labels is None else labels, options
         )
@@ -144,6 +161,7 @@ class Dataset:
         queries: ArrayLike,
         k: int,
         *,
+        attributes: str | Sequence[str] = (),
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -158,8 +176,8 @@ class Dataset:
         vectors = self._convert_coordinates("queries", queries, 1, 2)
         matrix = np.atleast_2d(vectors)
         version_fields: JsonObject = {"version": version, "min_version": min_version, "min_revision": min_revision}
-        answers = collect_hits(lambda: iterate_neighbors(self._send_query, matrix, k, version_fields))
-        return stack_neighbors(answers, (*vectors.shape[:-1], k))
+        answers = collect_hits(lambda: iterate_neighbors(self._create_sender(attributes), matrix, k, version_fields))
+        return stack_neighbors(answers, (*vectors.shape[:-1], k), _list_names(attributes))
 
     def search_radius(
         self,
@@ -167,6 +185,7 @@ class Dataset:
         radius: float | None = None,
         *,
         squared_radius: float | None = None,
+        attributes: str | Sequence[str] = (),
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -181,6 +200,7 @@ class Dataset:
                     vector,
                     radius,
                     squared_radius=squared_radius,
+                    attributes=attributes,
                     version=version,
                     min_version=min_version,
                     min_revision=min_revision,
@@ -193,6 +213,7 @@ class Dataset:
         lower: ArrayLike,
         upper: ArrayLike,
         *,
+        attributes: str | Sequence[str] = (),
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -201,7 +222,12 @@ class Dataset:
         return merge_pages(
             collect_hits(
                 lambda: self.iterate_box_pages(
-                    lower, upper, version=version, min_version=min_version, min_revision=min_revision
+                    lower,
+                    upper,
+                    attributes=attributes,
+                    version=version,
+                    min_version=min_version,
+                    min_revision=min_revision,
                 )
             )
         )
@@ -213,6 +239,7 @@ class Dataset:
         *,
         squared_radius: float | None = None,
         page_size: int = _DEFAULT_PAGE_SIZE,
+        attributes: str | Sequence[str] = (),
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -222,7 +249,7 @@ class Dataset:
             radius, squared_radius
         )
         return iterate_pages(
-            self._send_query,
+            self._create_sender(attributes),
             query,
             page_size,
             {"version": version, "min_version": min_version, "min_revision": min_revision},
@@ -234,6 +261,7 @@ class Dataset:
         upper: ArrayLike,
         *,
         page_size: int = _DEFAULT_PAGE_SIZE,
+        attributes: str | Sequence[str] = (),
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -245,7 +273,7 @@ class Dataset:
             "upper": self._encode_vector("upper", upper),
         }
         return iterate_pages(
-            self._send_query,
+            self._create_sender(attributes),
             query,
             page_size,
             {"version": version, "min_version": min_version, "min_revision": min_revision},
@@ -253,12 +281,19 @@ class Dataset:
 
     def get_row(self, row_id: int) -> NDArray[np.float32]:
         """Returns the stored vector of a row. The row need not be indexed yet."""
+        return np.array(self._fetch_row(row_id)["vector"], dtype=np.float32)
+
+    def get_attributes(self, row_id: int) -> dict[str, AttributeValue]:
+        """Returns all attributes of a row, indexed or not. A date has the form YYYY-MM-DD."""
+        return dict(self._fetch_row(row_id).get("attributes", {}))
+
+    def _fetch_row(self, row_id: int) -> JsonObject:
         snapshot = self._generations.get_snapshot()
         generation = snapshot.get_generation(self.name)
         query_string = "" if generation is None else f"?known_generation={generation}"
         reply = self._caller.execute_request(Request("GET", f"{self._path}/rows/{row_id:d}{query_string}"))
         self._generations.record_reply(self.name, reply["generation"], snapshot)
-        return np.array(reply["vector"], dtype=np.float32)
+        return reply
 
     def _find_status(self) -> DatasetStatus | None:
         with suppress(NotFoundError):
@@ -273,8 +308,11 @@ class Dataset:
         coordinates: list[float] = self._convert_coordinates(name, values, 1).tolist()
         return coordinates
 
-    def _send_query(self, suffix: str, fields: JsonObject) -> JsonObject:
-        return self._revisions.fetch_answers(self.name, fields, partial(self._send_with_generation, suffix))
+    def _create_sender(self, attributes: str | Sequence[str]) -> QuerySender:
+        attribute_field = {"attributes": _list_names(attributes) or None}
+        return lambda suffix, fields: self._revisions.fetch_answers(
+            self.name, fields | attribute_field, partial(self._send_with_generation, suffix)
+        )
 
     def _send_with_generation(self, suffix: str, fields: JsonObject) -> JsonObject:
         snapshot = self._generations.get_snapshot()
@@ -288,6 +326,10 @@ class Dataset:
         reply = self._caller.execute_request(request)
         self._generations.record_reply(self.name, reply["generation"], snapshot)
         return parse_dataset_status(reply)
+
+
+def _list_names(names: str | Sequence[str]) -> list[str]:
+    return [names] if isinstance(names, str) else list(map(str, names))
 
 
 def _encode_radius(radius: float | None, squared_radius: float | None) -> JsonObject:

@@ -11,6 +11,7 @@ from urllib.parse import quote
 from numpy.typing import NDArray
 
 from ._arrays import normalize_rows, round_to_float32
+from ._attributes import AttributeColumn
 from ._errors import ApiError
 from ._failover import FailoverCaller
 from ._records import DatasetStatus, parse_dataset_status
@@ -21,12 +22,12 @@ LabelSequence = Sequence[str] | NDArray[Any]
 
 _KEEPALIVE_INTERVAL_SECONDS = 20.0
 _PARALLEL_UPLOAD_COUNT = 4
-_MAX_LABELS_BODY_BYTES = 32 << 20
+_MAX_COLUMNS_BODY_BYTES = 32 << 20
 
 
 class _Chunk(NamedTuple):
     rows_body: bytes
-    labels_body: bytes | None
+    columns_body: bytes | None
 
 
 class ImportOptions(NamedTuple):
@@ -35,6 +36,7 @@ class ImportOptions(NamedTuple):
     label_column: str | None
     normalize: bool
     allow_rounding: bool
+    attributes: Sequence[AttributeColumn] = ()
 
 
 def import_rows(
@@ -53,6 +55,7 @@ def import_rows(
         "expected_row_count": len(rows),
         "column_names": options.column_names,
         "label_column": options.label_column,
+        "attribute_columns": [column.get_definition() for column in options.attributes] or None,
         "normalized": options.normalize,
         "resumable": False,
     }
@@ -87,22 +90,32 @@ def _split_into_chunks(
     start = 0
     while start < len(rows):
         end = start + chunk_row_count
-        labels_body = None if labels is None else _encode_labels(labels[start:end], start)
-        if labels_body is not None and len(labels_body) > _MAX_LABELS_BODY_BYTES and chunk_row_count > 1:
+        columns_body = _encode_columns(labels, options.attributes, start, end)
+        if columns_body is not None and len(columns_body) > _MAX_COLUMNS_BODY_BYTES and chunk_row_count > 1:
             chunk_row_count = min(chunk_row_count, len(rows) - start + 1) // 2
             continue
         values = round_to_float32("rows", rows[start:end], start)
         if not options.allow_rounding:
             check_rounding(rows[start:end], values, start)
-        yield _Chunk((normalize_rows(values, start) if options.normalize else values).tobytes(), labels_body)
+        yield _Chunk((normalize_rows(values, start) if options.normalize else values).tobytes(), columns_body)
         start = end
 
 
-def _encode_labels(labels: LabelSequence, first_row: int) -> bytes:
+def _encode_columns(
+    labels: LabelSequence | None, attributes: Sequence[AttributeColumn], start: int, end: int
+) -> bytes | None:
+    if labels is None and not attributes:
+        return None
+    values = {column.name: column.encode_values(start, end) for column in attributes}
+    checked_labels = None if labels is None else _check_labels(labels[start:end], start)
+    return encode_json({"labels": checked_labels, "attributes": values or None})
+
+
+def _check_labels(labels: LabelSequence, first_row: int) -> list[str]:
     for row, label in enumerate(labels, first_row):
         if not isinstance(label, str):
             raise TypeError(f"labels[{row}] must be a string, got {label!r}")
-    return encode_json({"labels": list(labels)})
+    return list(labels)
 
 
 def _upload_chunks(caller: FailoverCaller, import_path: str, chunks: Iterator[_Chunk], file_name: str | None) -> int:
@@ -112,8 +125,8 @@ def _upload_chunks(caller: FailoverCaller, import_path: str, chunks: Iterator[_C
     def upload_chunk(index: int, chunk: _Chunk) -> None:
         path, endpoint_offset = f"{import_path}/chunks/{index}", index % _PARALLEL_UPLOAD_COUNT
         caller.execute_request(create_write("PUT", path + query_string, chunk.rows_body), endpoint_offset)
-        if chunk.labels_body is not None:
-            caller.execute_request(create_write("PUT", f"{path}/labels", chunk.labels_body), endpoint_offset)
+        if chunk.columns_body is not None:
+            caller.execute_request(create_write("PUT", f"{path}/labels", chunk.columns_body), endpoint_offset)
 
     chunk_count = 0
     uploads: deque[Future[None]] = deque()

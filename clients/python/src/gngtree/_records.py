@@ -4,6 +4,7 @@ from dataclasses import dataclass, fields
 from typing import Any, Literal
 
 JsonObject = dict[str, Any]
+AttributeValue = str | int | None
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,7 @@ class DatasetStatus:
 
     `generation` is greater than that of any deleted dataset that had the same name and any rows.
     `column_names` are the vector columns of the schema, and are empty if its axes are known by position only.
+    `attribute_columns` holds the name and the type of each attribute: "string", "integer" or "date".
     `revision` grows with each import and file removal, and never decreases for a dataset name.
     """
 
@@ -34,6 +36,7 @@ class DatasetStatus:
     column_names: tuple[str, ...]
     normalized: bool
     label_column: str | None = None
+    attribute_columns: tuple[tuple[str, str], ...] = ()
     revision: int = 0
 
 
@@ -91,7 +94,8 @@ def parse_build(reply: JsonObject) -> Build:
 
 def parse_dataset_status(reply: JsonObject) -> DatasetStatus:
     versions = tuple(Version(**_select_fields(Version, version)) for version in reply["versions"])
-    tuples = {"versions": versions, "column_names": tuple(reply["column_names"])}
+    attributes = tuple((column["name"], column["type"]) for column in reply.get("attribute_columns", ()))
+    tuples = {"versions": versions, "attribute_columns": attributes, "column_names": tuple(reply["column_names"])}
     return DatasetStatus(**_select_fields(DatasetStatus, reply | tuples))
 
 

@@ -1,7 +1,7 @@
 """Search results as NumPy arrays. Distances are squared Euclidean distances."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,7 @@ from ._records import JsonObject
 Distances = NDArray[np.float64]
 Ids = NDArray[np.int64]
 Labels = NDArray[np.object_]
+Attributes = dict[str, NDArray[np.object_]]
 
 
 class Neighbors(tuple[Distances, Ids]):
@@ -20,23 +21,33 @@ class Neighbors(tuple[Distances, Ids]):
     The last axis has length k and is ordered by (distance, id). If the version has fewer than k rows, the remaining
     entries are infinity, -1 and None. `labels` is None for a dataset without labels, and `version` and `revision`
     are None if there were no queries. If the search took several requests, `revision` is that of the first.
+    `attributes` has an array like `labels` for each requested attribute: strings, integers, None, and dates as
+    YYYY-MM-DD.
     """
 
     labels: Labels | None
     version: int | None
     revision: int | None
+    attributes: Attributes
 
     def __new__(
-        cls, distances: Distances, ids: Ids, labels: Labels | None, version: int | None, revision: int | None = None
+        cls,
+        distances: Distances,
+        ids: Ids,
+        labels: Labels | None,
+        version: int | None,
+        revision: int | None = None,
+        attributes: Attributes | None = None,
     ) -> "Neighbors":
         neighbors = super().__new__(cls, (distances, ids))
         neighbors.labels = labels
         neighbors.version = version
         neighbors.revision = revision
+        neighbors.attributes = attributes or {}
         return neighbors
 
     def __getnewargs__(self) -> tuple[Any, ...]:
-        return self.distances, self.ids, self.labels, self.version, self.revision
+        return self.distances, self.ids, self.labels, self.version, self.revision, self.attributes
 
     @property
     def distances(self) -> Distances:
@@ -59,6 +70,7 @@ class Hits:
     labels: Labels | None
     version: int
     revision: int
+    attributes: Attributes = field(default_factory=dict)
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -72,6 +84,7 @@ def parse_hits(answer: JsonObject) -> Hits:
         labels=None if labels is None else np.array(labels, dtype=np.object_),
         version=answer["version"],
         revision=answer["revision"],
+        attributes={name: np.array(values, dtype=np.object_) for name, values in answer.get("attributes", {}).items()},
     )
 
 
@@ -80,22 +93,31 @@ def merge_pages(pages: Sequence[Hits]) -> Hits:
     ids = np.concatenate([page.ids for page in pages])
     distances = _concatenate_present([page.distances for page in pages])
     labels = _concatenate_present([page.labels for page in pages])
+    attributes = {name: np.concatenate([page.attributes[name] for page in pages]) for name in pages[0].attributes}
     if distances is None:
-        return Hits(ids, None, labels, pages[0].version, pages[0].revision)
+        return Hits(ids, None, labels, pages[0].version, pages[0].revision, attributes)
     order = np.lexsort((ids, distances))
     return Hits(
-        ids[order], distances[order], None if labels is None else labels[order], pages[0].version, pages[0].revision
+        ids[order],
+        distances[order],
+        None if labels is None else labels[order],
+        pages[0].version,
+        pages[0].revision,
+        {name: values[order] for name, values in attributes.items()},
     )
 
 
-def stack_neighbors(answers: Sequence[Hits], shape: tuple[int, ...]) -> Neighbors:
+def stack_neighbors(answers: Sequence[Hits], shape: tuple[int, ...], attribute_names: Sequence[str]) -> Neighbors:
     """Stacks one answer per query into arrays of `shape`, whose last axis has length k."""
     matrix_shape = (len(answers), shape[-1])
     distances = np.full(matrix_shape, np.inf)
     ids = np.full(matrix_shape, -1, dtype=np.int64)
     has_labels = any(answer.labels is not None for answer in answers)
     labels = np.full(matrix_shape, None, dtype=np.object_) if has_labels else None
+    attributes = {name: np.full(matrix_shape, None, dtype=np.object_) for name in attribute_names}
     for index, answer in enumerate(answers):
+        for name, values in attributes.items():
+            values[index, : len(answer)] = answer.attributes[name]
         distances[index, : len(answer)] = answer.distances
         ids[index, : len(answer)] = answer.ids
         if labels is not None:
@@ -106,6 +128,7 @@ def stack_neighbors(answers: Sequence[Hits], shape: tuple[int, ...]) -> Neighbor
         None if labels is None else labels.reshape(shape),
         answers[0].version if answers else None,
         answers[0].revision if answers else None,
+        {name: values.reshape(shape) for name, values in attributes.items()},
     )
 
 

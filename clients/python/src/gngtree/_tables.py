@@ -16,12 +16,14 @@ class Table:
     Attributes:
         names: The column names as text.
         read_columns: Returns the columns at the given indexes as a matrix. A list or a string is one element of it.
+        select_column: Returns one column in the caller's own type, which keeps large integers beside nulls exact.
         has_default_names: Whether the names are the integers 0, 1, 2 and so on, which pandas gives to unnamed columns.
         is_single_row: Whether the caller passed one row rather than a collection of rows.
     """
 
     names: tuple[str, ...]
     read_columns: Callable[[list[int]], NDArray[Any]]
+    select_column: Callable[[int], Any]
     has_default_names: bool
     is_single_row: bool
 
@@ -33,11 +35,17 @@ def open_table(name: str, values: Any) -> Table | None:
     """Returns None if `values`, the argument `name`, has no column names."""
     # pandas also exposes columns and elements as attributes, so the type is inspected.
     if hasattr(type(values), "column_names"):
-        return _create_table(values.column_names, _stack_columns(lambda index: np.asarray(values.column(index))))
+        return _create_table(
+            values.column_names, _stack_columns(lambda index: np.asarray(values.column(index))), values.column
+        )
     if hasattr(type(values), "to_series") and hasattr(type(values), "columns"):
         return _open_polars_frame(name, values)
     if hasattr(type(values), "columns"):
-        return _create_table(list(values.columns), lambda indexes: _read_pandas_columns(values, indexes))
+        return _create_table(
+            list(values.columns),
+            lambda indexes: _read_pandas_columns(values, indexes),
+            lambda index: values.iloc[:, index],
+        )
     if isinstance(getattr(getattr(values, "dtype", None), "fields", None), list):
         return open_table(name, values.struct.unnest())
     if _get_field_names(values):
@@ -48,11 +56,14 @@ def open_table(name: str, values: Any) -> Table | None:
 
 
 def _create_table(
-    labels: Sequence[object], read_columns: Callable[[list[int]], NDArray[Any]], is_single_row: bool = False
+    labels: Sequence[object],
+    read_columns: Callable[[list[int]], NDArray[Any]],
+    select_column: Callable[[int], Any],
+    is_single_row: bool = False,
 ) -> Table:
     names = tuple(map(str, labels))
     has_default_names = list(labels) == list(range(len(labels))) and all(map(str.isdigit, names))
-    return Table(names, read_columns, has_default_names, is_single_row)
+    return Table(names, read_columns, select_column, has_default_names, is_single_row)
 
 
 def _stack_columns(read_column: Callable[[int], NDArray[Any]]) -> Callable[[list[int]], NDArray[Any]]:
@@ -73,7 +84,7 @@ def _open_polars_frame(name: str, frame: Any) -> Table:
         column = np.asarray(frame.to_series(index))
         return column if column.ndim == 1 else np.fromiter(column, object)
 
-    return _create_table(frame.columns, _stack_columns(read_column))
+    return _create_table(frame.columns, _stack_columns(read_column), frame.to_series)
 
 
 def _open_rows(name: str, rows: Sequence[Any], is_single_row: bool) -> Table | None:
@@ -84,7 +95,10 @@ def _open_rows(name: str, rows: Sequence[Any], is_single_row: bool) -> Table | N
         return None
     columns = list(zip(*(row.values() if isinstance(row, Mapping) else row for row in rows), strict=True))
     return _create_table(
-        name_lists.pop(), _stack_columns(lambda index: np.fromiter(columns[index], object)), is_single_row
+        name_lists.pop(),
+        _stack_columns(lambda index: np.fromiter(columns[index], object)),
+        columns.__getitem__,
+        is_single_row,
     )
 
 

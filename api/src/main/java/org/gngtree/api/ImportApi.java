@@ -15,10 +15,15 @@ public interface ImportApi {
     void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows);
 
     /**
-     * {@code PUT /v1/imports/{id}/chunks/{index}/labels}: stores the {@link ChunkLabels} of a chunk, before or after its
-     * rows. An import has labels for all its chunks or for none.
+     * {@code PUT /v1/imports/{id}/chunks/{index}/labels}: stores the {@link ChunkColumns} of a chunk, before or after its
+     * rows. An import has labels for all its chunks or for none. The body also holds every attribute column of the import.
      */
-    void uploadLabels(long importId, int chunkIndex, List<String> labels);
+    void uploadColumns(long importId, int chunkIndex, ChunkColumns columns);
+
+    /** Like {@link #uploadColumns}, for an import without attribute columns. */
+    default void uploadLabels(long importId, int chunkIndex, List<String> labels) {
+        uploadColumns(importId, chunkIndex, new ChunkColumns(labels, null));
+    }
 
     /** {@code POST /v1/imports/{id}/load}: the workers read files in parallel and store the chunks that are missing. */
     void loadFiles(long importId, LoadRequest request);

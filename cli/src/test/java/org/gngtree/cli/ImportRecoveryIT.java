@@ -18,7 +18,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
@@ -81,7 +81,7 @@ class ImportRecoveryIT extends ImportFixture {
     void acceptsAFullChunkOfLabelsThatJsonEscapes() {
         ImportSession session = client.beginImport("escaped", new ImportRequest(1, 8 * 32_000, true, null, null), null);
         assertThat(session.maxChunkRowCount()).isEqualTo(32_000);
-        String label = "\"\\\n\0".repeat(ChunkLabels.MAX_LABEL_BYTES / 4);
+        String label = "\"\\\n\0".repeat(ChunkColumns.MAX_LABEL_BYTES / 4);
 
         client.uploadLabels(session.id(), 0, Collections.nCopies(session.maxChunkRowCount(), label));
 

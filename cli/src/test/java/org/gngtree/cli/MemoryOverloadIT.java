@@ -26,7 +26,7 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
-import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryBatchRequest;
@@ -198,7 +198,7 @@ class MemoryOverloadIT {
                     "PUT",
                     endpoints.getLast(),
                     "imports/" + session.id() + "/chunks/" + chunkIndex++ + "/labels",
-                    ApiJson.MAPPER.writeValueAsBytes(new ChunkLabels(labels)));
+                    ApiJson.MAPPER.writeValueAsBytes(new ChunkColumns(labels, null)));
             overload.startClients("uploads of " + labels.size() + " labels", List.of(request, request), _ -> {});
         }
     }
@@ -277,7 +277,7 @@ class MemoryOverloadIT {
 
     private static String createLabel(int id) {
         String digits = Integer.toString(id);
-        return digits + "x".repeat(ChunkLabels.MAX_LABEL_BYTES - digits.length());
+        return digits + "x".repeat(ChunkColumns.MAX_LABEL_BYTES - digits.length());
     }
 
     /** Single digits keep a batch within the size limit of a request. */

@@ -115,7 +115,7 @@ class MonitoringIT {
             JsonNode importId =
                     api.callOperation("beginImport", importRequest, 200, "tiny").get("id");
             api.callOperation("uploadChunk", "AAAABBBB", 204, importId, 0, "two.fbin");
-            api.callOperation("uploadLabels", "{\"labels\": [\"a\", \"b\"]}", 204, importId, 0);
+            api.callOperation("uploadColumns", "{\"labels\": [\"a\", \"b\"]}", 204, importId, 0);
             api.callOperation("commitImport", "", 200, importId, 1);
             long id = awaitCommit(api.callOperation("submitBuild", "{\"plan\": {\"shuffle\": \"pull\"}}", 202, "tiny")
                     .get("id")

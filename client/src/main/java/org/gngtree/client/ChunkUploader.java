@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ public final class ChunkUploader implements AutoCloseable {
         }
     }
 
-    /** Creates an uploader for {@code session}. {@code maxRowBytes} limits the size of a row's values and label. */
+    /** Creates an uploader for {@code session}. {@code maxRowBytes} limits the size of a row's values, label and attributes. */
     public ChunkUploader(GngTreeClient client, ImportSession session, int maxRowBytes) {
         importId = session.id();
         chunkEndpoints = session.chunkEndpoints().stream()
@@ -99,19 +100,20 @@ public final class ChunkUploader implements AutoCloseable {
     }
 
     /**
-     * Copies {@code values} and starts their upload, after waiting for a free connection. The labels, unless empty, are
+     * Copies {@code values} and starts their upload, after waiting for a free connection. The columns, unless null, are
      * stored first, so a chunk that the import lists as stored has them.
      *
      * @throws ApiException if an earlier upload failed
      */
-    public void startUpload(int chunkIndex, @Nullable String fileName, FloatBuffer values, List<String> labels) {
+    public void startUpload(
+            int chunkIndex, @Nullable String fileName, FloatBuffer values, @Nullable ChunkColumns columns) {
         Slot slot = takeSlot();
         int byteCount = slot.encodeValues(values);
         GngTreeClient client = selectClient(chunkIndex, slot);
         executor.execute(() -> {
             try {
-                if (!labels.isEmpty()) {
-                    client.uploadLabels(importId, chunkIndex, labels);
+                if (columns != null) {
+                    client.uploadColumns(importId, chunkIndex, columns);
                 }
                 client.getConnection().uploadChunk(importId, chunkIndex, fileName, slot.buffer, byteCount);
             } catch (RuntimeException exception) {

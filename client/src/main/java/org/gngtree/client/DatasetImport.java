@@ -1,14 +1,15 @@
 package org.gngtree.client;
 
 import java.nio.FloatBuffer;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
@@ -33,6 +34,7 @@ public final class DatasetImport implements AutoCloseable {
     private final int dimension;
     private final ChunkUploader uploader;
     private final FloatBuffer chunk;
+    private final ColumnBuffer chunkColumns;
     private final ScheduledExecutorService keepaliveTimer =
             Executors.newSingleThreadScheduledExecutor(ChunkUploader::createUploadThread);
 
@@ -41,11 +43,14 @@ public final class DatasetImport implements AutoCloseable {
     private boolean isFinished;
     private boolean committed;
 
-    private DatasetImport(GngTreeClient client, ImportSession session, int dimension) {
+    private DatasetImport(GngTreeClient client, ImportSession session, DatasetSchema schema) {
         this.client = client;
         this.session = session;
-        this.dimension = dimension;
-        uploader = new ChunkUploader(client, session, dimension * Float.BYTES);
+        dimension = schema.dimension();
+        chunkColumns = new ColumnBuffer(schema);
+        int maxColumnBytes =
+                schema.labelColumn() == null && schema.attributeColumns().isEmpty() ? 0 : ChunkColumns.MAX_LABEL_BYTES;
+        uploader = new ChunkUploader(client, session, dimension * Float.BYTES + maxColumnBytes);
         chunk = FloatBuffer.allocate(session.maxChunkRowCount() * dimension);
     }
 
@@ -53,7 +58,7 @@ public final class DatasetImport implements AutoCloseable {
     public static DatasetImport begin(GngTreeClient client, String dataset, ImportRequest request) {
         String key = UUID.randomUUID().toString();
         Supplier<ImportSession> sendRequest = () -> client.beginImport(dataset, request.withResumable(false), key);
-        DatasetImport rows = new DatasetImport(client, sendRequest.get(), request.dimension());
+        DatasetImport rows = new DatasetImport(client, sendRequest.get(), request.getSchema());
         rows.scheduleKeepalive(sendRequest);
         return rows;
     }
@@ -66,15 +71,22 @@ public final class DatasetImport implements AutoCloseable {
      * @throws IllegalStateException after {@link #commitRows} or {@link #close}
      */
     public void addRows(float[] values, int rowCount) {
+        addRows(values, rowCount, new ChunkColumns(null, null));
+    }
+
+    /** Like {@link #addRows(float[], int)}, with the rows' labels, if any, and every attribute column of the import's schema. */
+    public void addRows(float[] values, int rowCount, ChunkColumns columns) {
         if (isFinished) {
             throw new IllegalStateException("import " + session.id() + " takes no rows after commitRows or close");
         }
         int valueCount = Math.multiplyExact(rowCount, dimension);
+        chunkColumns.checkColumns(columns, rowCount);
         checkValues(values, valueCount);
         int offset = 0;
         while (offset < valueCount) {
             int copiedCount = Math.min(valueCount - offset, chunk.remaining());
             chunk.put(values, offset, copiedCount);
+            chunkColumns.addRows(columns, offset / dimension, (offset + copiedCount) / dimension);
             offset += copiedCount;
             if (!chunk.hasRemaining()) {
                 startUpload();
@@ -131,7 +143,7 @@ public final class DatasetImport implements AutoCloseable {
     }
 
     private void startUpload() {
-        uploader.startUpload(chunkCount++, null, chunk.flip(), List.of());
+        uploader.startUpload(chunkCount++, null, chunk.flip(), chunkColumns.takeColumns());
         chunk.clear();
     }
 }

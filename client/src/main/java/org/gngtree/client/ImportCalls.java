@@ -1,7 +1,7 @@
 package org.gngtree.client;
 
 import java.util.List;
-import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.DigestRequest;
 import org.gngtree.api.FileIdentity;
@@ -29,9 +29,9 @@ public sealed interface ImportCalls extends ImportApi permits GngTreeClient {
     }
 
     @Override
-    default void uploadLabels(long importId, int chunkIndex, List<String> labels) {
+    default void uploadColumns(long importId, int chunkIndex, ChunkColumns columns) {
         ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex + "/labels");
-        getConnection().executeCall(call.withIdempotencyKey(null).withJson(new ChunkLabels(labels)));
+        getConnection().executeCall(call.withIdempotencyKey(null).withJson(columns));
     }
 
     @Override

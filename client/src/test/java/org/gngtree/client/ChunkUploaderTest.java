@@ -96,7 +96,7 @@ class ChunkUploaderTest {
     private void uploadChunks(ImportSession session, int chunkCount) {
         try (ChunkUploader uploader = new ChunkUploader(cluster.createClient(), session, Float.BYTES)) {
             for (int index = 0; index < chunkCount; index++) {
-                uploader.startUpload(index, null, FloatBuffer.allocate(1), List.of());
+                uploader.startUpload(index, null, FloatBuffer.allocate(1), null);
             }
             uploader.finishUploads();
         }

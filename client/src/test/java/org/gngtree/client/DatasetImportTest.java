@@ -94,7 +94,7 @@ class DatasetImportTest {
                     rows.putFloat(random.nextFloat());
                 }
                 expectedChunks.put("PUT /v1/imports/9/chunks/" + index, rows.array());
-                uploader.startUpload(index, null, rows.flip().asFloatBuffer(), List.of());
+                uploader.startUpload(index, null, rows.flip().asFloatBuffer(), null);
             }
             uploader.finishUploads();
         }

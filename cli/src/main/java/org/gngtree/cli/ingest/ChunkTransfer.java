@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cli.console.Console;
@@ -65,7 +65,7 @@ final class ChunkTransfer {
         long maxFileRowCount =
                 files.stream().mapToLong(VectorFile::rowCount).max().orElseThrow();
         float[] values = new float[(int) Math.min(maxFileRowCount, session.maxChunkRowCount()) * dimension];
-        int maxRowBytes = dimension * Float.BYTES + (labelled ? ChunkLabels.MAX_LABEL_BYTES : 0);
+        int maxRowBytes = dimension * Float.BYTES + (labelled ? ChunkColumns.MAX_LABEL_BYTES : 0);
         LargeIntegers largeIntegers = LargeIntegers.createForCommand();
         long startNanos = System.nanoTime();
         try (ChunkUploader uploader = new ChunkUploader(client, session, maxRowBytes);
@@ -74,9 +74,13 @@ final class ChunkTransfer {
                 FileChunks chunks = plan.get(fileIndex);
                 try (VectorFile.RowCursor cursor = files.get(fileIndex).openCursor(largeIntegers)) {
                     for (int index : chunks.listMissingIndexes(storedIndexes)) {
-                        List<String> labels = chunks.readRows(cursor, index, ChunkLabels.MAX_LABEL_BYTES, values);
+                        List<String> labels = chunks.readRows(cursor, index, ChunkColumns.MAX_LABEL_BYTES, values);
                         FloatBuffer rows = FloatBuffer.wrap(values, 0, chunks.getRowCount(index) * dimension);
-                        uploader.startUpload(index, names.get(fileIndex), rows, labels);
+                        uploader.startUpload(
+                                index,
+                                names.get(fileIndex),
+                                rows,
+                                labels.isEmpty() ? null : new ChunkColumns(labels, null));
                         if (System.nanoTime() - startNanos > PROGRESS_INTERVAL.toNanos()) {
                             reportProgress(progressBar, index);
                         }

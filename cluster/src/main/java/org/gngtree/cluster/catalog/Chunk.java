@@ -11,16 +11,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labelBlobName the column file, if the rows have labels or attributes
  * @param absentIdCount the number of ids between the first and the last that no row has; null for 0, and up to catalog format 5
+ * @param omitsLabels true if the column file has only attributes, and otherwise null
  */
 public record Chunk(
         String blobName,
         long firstId,
         int rowCount,
         @Nullable String labelBlobName,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer absentIdCount) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer absentIdCount,
+        @Nullable Boolean omitsLabels) {
     /** Creates a chunk with consecutive ids. */
     public Chunk(String blobName, long firstId, int rowCount, @Nullable String labelBlobName) {
-        this(blobName, firstId, rowCount, labelBlobName, null);
+        this(blobName, firstId, rowCount, labelBlobName, null, null);
+    }
+
+    public boolean hasLabels() {
+        return labelBlobName != null && omitsLabels == null;
     }
 
     public boolean hasGaps() {
@@ -43,7 +49,7 @@ public record Chunk(
         return BlobNames.getContentHash(blobName);
     }
 
-    /** Returns the names of the row file and the label file. */
+    /** Returns the names of the row file and the column file. */
     public List<String> listBlobNames() {
         return labelBlobName == null ? List.of(blobName) : List.of(blobName, labelBlobName);
     }

@@ -191,7 +191,10 @@ public record Import(
             @Nullable String fileName,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            String digest) {}
+            String digest,
+
+            @Nullable Integer absentIdCount,
+            @Nullable Boolean omitsLabels) {}
 
     /** The fingerprints of the files by name, and the options of {@link FileAdmission}. The last two are null up to catalog format 5. */
     public record SourceFiles(

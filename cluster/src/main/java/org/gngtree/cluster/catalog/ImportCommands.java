@@ -18,20 +18,24 @@ import org.jspecify.annotations.Nullable;
 public final class ImportCommands {
     private ImportCommands() {}
 
-    private static void checkLabels(Import openImport) {
-        if (openImport.labels().isEmpty()) {
+    private static void checkColumns(Import openImport) {
+        boolean hasLabels = openImport.labels().values().stream().anyMatch(part -> part.omitsLabels() == null);
+        if (openImport.labels().isEmpty()
+                && openImport.getSchema().attributeColumns().isEmpty()) {
             return;
         }
         SortedSet<Integer> indexes = new TreeSet<>(openImport.chunks().keySet());
         indexes.addAll(openImport.labels().keySet());
         for (int index : indexes) {
             int rowCount = countRows(openImport.chunks().get(index));
-            int labelCount = countRows(openImport.labels().get(index));
-            if (rowCount != labelCount) {
+            Import.Part columns = openImport.labels().get(index);
+            int valueCount = hasLabels && columns != null && columns.omitsLabels() != null ? 0 : countRows(columns);
+            if (rowCount != valueCount) {
+                String noun = hasLabels ? "labels" : "attribute values";
                 throw new ApiException(
                         ErrorCode.CONFLICT,
                         "chunk " + index + " of import " + openImport.id() + " has " + rowCount + " rows and "
-                                + labelCount + " labels; an import with labels needs one for every row");
+                                + valueCount + " " + noun + "; an import with " + noun + " needs one for every row");
             }
         }
     }
@@ -137,7 +141,13 @@ public final class ImportCommands {
             Import openImport = editor.getBase().requireOpenImport(importId);
             for (StoredChunk chunk : chunks) {
                 Import.Part part = new Import.Part(
-                        chunk.index(), chunk.blob().name(), chunk.rowCount(), chunk.fileName(), chunk.digest());
+                        chunk.index(),
+                        chunk.blob().name(),
+                        chunk.rowCount(),
+                        chunk.fileName(),
+                        chunk.digest(),
+                        chunk.absentIdCount(),
+                        chunk.omitsLabels());
                 Import.Part previous = openImport.selectParts(part.blobName()).get(part.index());
                 if (previous == null) {
                     openImport = openImport.withPart(part);
@@ -149,7 +159,7 @@ public final class ImportCommands {
                             ErrorCode.CONFLICT,
                             "chunk " + chunk.index() + " of import " + importId + " is already stored with other "
                                     + (BlobKind.LABELS.matchesName(part.blobName())
-                                            ? "labels"
+                                            ? "labels or attributes"
                                             : "rows or another file name"));
                 }
             }
@@ -230,7 +240,7 @@ public final class ImportCommands {
                         "chunk_count is " + chunkCount + ", but import " + importId + " has " + chunks.size()
                                 + " chunks" + (chunks.isEmpty() ? "" : " with indexes up to " + chunks.lastKey()));
             }
-            checkLabels(openImport);
+            checkColumns(openImport);
             boolean isChecked = Boolean.TRUE.equals(checksChunks);
             if (isChecked) {
                 checkReplicas(catalog, openImport);

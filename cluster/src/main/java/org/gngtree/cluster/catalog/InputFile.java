@@ -33,7 +33,7 @@ public record InputFile(
     }
 
     boolean hasLabels() {
-        return chunks.getFirst().labelBlobName() != null;
+        return chunks.getFirst().hasLabels();
     }
 
     long countRows() {

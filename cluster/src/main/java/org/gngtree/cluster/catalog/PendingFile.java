@@ -39,12 +39,15 @@ record PendingFile(String name, @Nullable String fingerprint, List<Import.Part> 
         List<Chunk> chunks = new ArrayList<>();
         long rowId = firstRowId;
         for (Import.Part part : rows) {
+            Import.Part columns = labels.isEmpty() ? null : labels.get(chunks.size());
             chunks.add(new Chunk(
                     part.blobName(),
                     rowId,
                     part.rowCount(),
-                    labels.isEmpty() ? null : labels.get(chunks.size()).blobName()));
-            rowId += part.rowCount();
+                    columns == null ? null : columns.blobName(),
+                    part.absentIdCount(),
+                    columns == null ? null : columns.omitsLabels()));
+            rowId = chunks.getLast().getLastId() + 1;
         }
         return new InputFile(
                 fileId,

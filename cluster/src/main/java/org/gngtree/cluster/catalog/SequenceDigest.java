@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.formats.storage.ContentDigest;
 
 /**
@@ -50,12 +52,29 @@ public final class SequenceDigest {
         return digest.formatDigest();
     }
 
-    /** Returns the digest of one text per row, in UTF-8. */
-    public static String digestTexts(List<String> texts) {
+    /**
+     * Returns the digest of labels and attributes. A row counts as its values that are not null, by column name. Each is
+     * the column's type and name, then a string or an int64 number, where every text follows its int32 size.
+     */
+    public static String digestColumns(ColumnSet columnSet) {
+        List<AttributeColumn> columns = List.copyOf(columnSet.columns().values());
+        List<byte[]> keys = columnSet.columns().entrySet().stream()
+                .map(entry -> (entry.getValue().type() + " " + entry.getKey()).getBytes(StandardCharsets.UTF_8))
+                .toList();
+        ByteBuffer bytes = ByteBuffer.allocate(keys.stream()
+                .mapToInt(key -> key.length + 2 * Integer.BYTES + AttributeColumn.MAX_STRING_BYTES)
+                .sum());
         SequenceDigest digest = new SequenceDigest();
-        for (String text : texts) {
-            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-            digest.addRow(bytes, 0, bytes.length);
+        for (int row = 0; row < columns.getFirst().countRows(); row++) {
+            bytes.clear();
+            for (int index = 0; index < columns.size(); index++) {
+                if (!columns.get(index).isNull(row)) {
+                    columns.get(index)
+                            .writeValue(
+                                    row, bytes.putInt(keys.get(index).length).put(keys.get(index)));
+                }
+            }
+            digest.addRow(bytes.array(), 0, bytes.position());
         }
         return digest.formatDigest();
     }

@@ -2,12 +2,18 @@ package org.gngtree.cluster.column;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnBuilder;
@@ -22,6 +28,43 @@ public final class ColumnEncoder {
 
     public ColumnEncoder(int chunkIndex) {
         this.chunkIndex = chunkIndex;
+    }
+
+    /** Returns the length of the lists of {@code request}, or throws unless they have exactly one. */
+    public static int countRows(ChunkColumns request) {
+        Map<String, Integer> lengths = new LinkedHashMap<>();
+        if (request.attributes() != null) {
+            request.attributes()
+                    .forEach((name, values) -> lengths.put(
+                            "attributes." + name,
+                            Arguments.checkPresent("attributes." + name, values).size()));
+        }
+        if (request.labels() != null || lengths.isEmpty()) {
+            lengths.put(
+                    "labels", Arguments.checkPresent("labels", request.labels()).size());
+        }
+        if (Set.copyOf(lengths.values()).size() > 1) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST, "the lists of a chunk must have equal lengths, got " + lengths);
+        }
+        return lengths.values().iterator().next();
+    }
+
+    /** Adds the lists of {@code request}, which must have exactly the attribute columns of an import with {@code schema}. */
+    public void addRequest(ChunkColumns request, DatasetSchema schema) {
+        Map<String, List<@Nullable Object>> attributes = Objects.requireNonNullElse(request.attributes(), Map.of());
+        attributes.forEach(
+                (name, values) -> schema.findAttribute(name).ifPresent(definition -> addAttribute(definition, values)));
+        if (columns.size() != attributes.size()
+                || columns.size() != schema.attributeColumns().size()) {
+            throw createInvalid(
+                    "the attributes",
+                    "are " + attributes.keySet() + ", but the import has the attribute_columns "
+                            + schema.attributeColumns());
+        }
+        if (request.labels() != null) {
+            addLabels(request.labels());
+        }
     }
 
     public void addLabels(List<String> labels) {

@@ -68,7 +68,13 @@ public final class ColumnFileStore {
             }));
         }
         return new StoredChunk(
-                BlobNames.getIndex(upload.name()), upload.rowCount(), replicator.replicateLocalBlob(blob));
+                BlobNames.getIndex(upload.name()),
+                upload.rowCount(),
+                replicator.replicateLocalBlob(blob),
+                null,
+                null,
+                null,
+                upload.hasLabels() ? null : Boolean.TRUE);
     }
 
     private ReadReply readValues(ReadRequest request) {

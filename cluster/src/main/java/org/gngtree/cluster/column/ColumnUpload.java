@@ -10,7 +10,7 @@ import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.data.ChunkIds;
 
 /** The complete column file {@code name} of a chunk with {@code rowCount} rows, in memory. */
-public record ColumnUpload(String name, int rowCount, byte[] contents) {
+public record ColumnUpload(String name, int rowCount, boolean hasLabels, byte[] contents) {
     /** Encodes the {@code columns} of rows with consecutive ids. */
     public static ColumnUpload encodeFile(long importId, int chunkIndex, ColumnSet columns) {
         String name = BlobNames.getLabelsName(importId, chunkIndex, columns.computeHash());
@@ -24,7 +24,8 @@ public record ColumnUpload(String name, int rowCount, byte[] contents) {
                 }
             };
             ColumnFile.writeColumns(output, name, columns, ids);
-            return new ColumnUpload(name, columns.countRows(), output.getBuffer());
+            return new ColumnUpload(
+                    name, columns.countRows(), columns.columns().containsKey(ColumnSet.LABEL_NAME), output.getBuffer());
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

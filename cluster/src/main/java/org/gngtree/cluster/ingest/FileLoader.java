@@ -12,7 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -23,7 +23,6 @@ import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.SequenceDigest;
 import org.gngtree.cluster.catalog.StoredChunk;
-import org.gngtree.cluster.column.ColumnEncoder;
 import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.column.ColumnUpload;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
@@ -34,6 +33,9 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.AttributeType;
+import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.ParquetFooter;
 import org.gngtree.formats.VectorFile;
@@ -309,7 +311,7 @@ public final class FileLoader {
         long rowBytes = (long) rowCount * dimension * Float.BYTES;
         long maxLabelBytes = task.options().labelColumn() == null
                 ? 0
-                : Math.min((long) rowCount * ChunkLabels.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES);
+                : Math.min((long) rowCount * ChunkColumns.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES);
         try (MemoryBudget.Reservation reservation = node.memory()
                 .reserveBytes(MemoryPool.IMPORTS, READ_BUFFER_BYTES + rowBytes + LABEL_COPY_COUNT * maxLabelBytes)) {
             FileChunks.Chunk chunk = sources.runRead(() -> readChunk(task, cursor, index));
@@ -325,7 +327,7 @@ public final class FileLoader {
         if (hasRandomAccess(task.file())) {
             cursor.checkRowCount();
         }
-        FileChunks.Chunk chunk = task.chunks().readChunk(cursor, index, ChunkLabels.MAX_LABEL_BYTES);
+        FileChunks.Chunk chunk = task.chunks().readChunk(cursor, index, ChunkColumns.MAX_LABEL_BYTES);
         if (index == task.chunks().getEndIndex() - 1) {
             cursor.checkRowCount();
         }
@@ -335,16 +337,13 @@ public final class FileLoader {
     private void storeChunk(Task task, int index, FileChunks.Chunk chunk, int rowCount) {
         List<StoredChunk> stored = new ArrayList<>();
         if (!chunk.labels().isEmpty()) {
-            ColumnUpload upload = node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
-                ColumnEncoder encoder = new ColumnEncoder(index);
-                encoder.addLabels(chunk.labels());
-                return ColumnUpload.encodeFile(task.importId(), index, encoder.buildColumns());
-            });
+            ColumnSet columns = ColumnSet.fromColumns(
+                    Map.of(ColumnSet.LABEL_NAME, AttributeColumn.copyValues(AttributeType.STRING, chunk.labels())));
+            ColumnUpload upload = ColumnUpload.encodeFile(task.importId(), index, columns);
             stored.add(columnStore
                     .storeColumns(task.revision(), upload)
                     .withDigest(node.scheduler()
-                            .runWork(
-                                    Scheduler.WorkClass.BACKGROUND, () -> SequenceDigest.digestTexts(chunk.labels()))));
+                            .runWork(Scheduler.WorkClass.BACKGROUND, () -> SequenceDigest.digestColumns(columns))));
         }
         ChunkWriter.Target target = new ChunkWriter.Target(task.revision(), task.importId(), index, rowCount);
         stored.add(chunkWriter

@@ -227,7 +227,9 @@ public final class ImportService {
         // A chunk must still fit one message when the shuffle adds an id and a label to each row.
         int maxRowCount =
                 Math.max(1, node.settings().maxChunkBytes() / (dimension * Float.BYTES + Long.BYTES + Integer.BYTES));
-        if (Boolean.TRUE.equals(request.labelled())) {
+        if (Boolean.TRUE.equals(request.labelled())
+                || (request.attributeColumns() != null
+                        && !request.attributeColumns().isEmpty())) {
             maxRowCount = Math.min(maxRowCount, MAX_LABELLED_ROW_COUNT);
         }
         Arguments.checkRange("the row count", expectedRowCount, 0, (long) maxRowCount * ImportLimits.MAX_CHUNK_COUNT);

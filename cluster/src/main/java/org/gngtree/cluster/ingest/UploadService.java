@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
@@ -27,10 +28,12 @@ import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.core.attributes.ColumnSet;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the chunks and labels that clients upload: the receiving node validates them and passes them to a worker. */
+/** Stores the chunks, labels and attributes that clients upload: the receiving node validates them and passes them to a worker. */
 public final class UploadService {
     private static final RpcMethod<UploadRequest, StoredChunk> UPLOAD = RpcMethod.define(
             "chunk.upload",
@@ -47,6 +50,9 @@ public final class UploadService {
 
     /** A worker that has no memory for this long refuses an upload, which then goes to the next worker. */
     private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
+
+    /** A number, which can be two bytes of JSON, in its column and in the file. */
+    private static final int BYTES_PER_ATTRIBUTE = 2 * Long.BYTES;
 
     private static final int SUBSTITUTE_COUNT = 3;
     private static final HedgePolicy UPLOAD_HEDGE = new HedgePolicy(Duration.ofSeconds(20), 1, Duration.ofSeconds(20));
@@ -91,23 +97,33 @@ public final class UploadService {
                                 .withFileName(fileName)));
     }
 
-    /** Validates the {@code labels} of a chunk, stores them on all replicas and records them. */
-    public void uploadLabels(ClientRequest clientRequest, long importId, int chunkIndex, List<String> labels) {
+    /** Validates the {@code columns} of a chunk, stores them on all replicas and records them. */
+    public void uploadColumns(ClientRequest clientRequest, long importId, int chunkIndex, ChunkColumns columns) {
         Catalog catalog = requireImport(clientRequest, importId);
         Import openImport = catalog.requireOpenImport(importId);
         ImportLimits.checkChunkIndex(chunkIndex);
+        int rowCount = ColumnEncoder.countRows(columns);
         Arguments.checkRange(
-                "the label count", Arguments.checkPresent("labels", labels).size(), 1, openImport.maxChunkRowCount());
-        ColumnUpload upload = node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> {
+                columns.labels() == null ? "the length of each attribute" : "the label count",
+                rowCount,
+                1,
+                openImport.maxChunkRowCount());
+        long valueCount =
+                (long) rowCount * openImport.getSchema().attributeColumns().size();
+        RequestMemory.findCurrent().ifPresent(memory -> memory.addBytes(valueCount * BYTES_PER_ATTRIBUTE));
+        ColumnSet encoded = node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> {
             ColumnEncoder encoder = new ColumnEncoder(chunkIndex);
-            encoder.addLabels(labels);
-            return ColumnUpload.encodeFile(importId, chunkIndex, encoder.buildColumns());
+            encoder.addRequest(columns, openImport.getSchema());
+            return encoder.buildColumns();
         });
+        ColumnUpload upload = node.scheduler()
+                .runWork(Scheduler.WorkClass.UPLOAD, () -> ColumnUpload.encodeFile(importId, chunkIndex, encoded));
         String digest = openImport.files().fingerprints().isEmpty()
                 ? null
-                : node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> SequenceDigest.digestTexts(labels));
+                : node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> SequenceDigest.digestColumns(encoded));
         buffers.offerBytes(upload.contents(), handle -> {
-            ColumnsRequest request = new ColumnsRequest(catalog.revision(), upload.name(), upload.rowCount(), handle);
+            ColumnsRequest request = new ColumnsRequest(
+                    catalog.revision(), upload.name(), upload.rowCount(), upload.hasLabels(), handle);
             storeOnWorker(
                     clientRequest,
                     importId,
@@ -182,7 +198,8 @@ public final class UploadService {
             ByteBuffer contents = ByteBuffer.allocate(request.contents().size());
             buffers.pullBytes(request.contents(), contents::put);
             return columnStore.storeColumns(
-                    request.revision(), new ColumnUpload(request.name(), request.rowCount(), contents.array()));
+                    request.revision(),
+                    new ColumnUpload(request.name(), request.rowCount(), request.hasLabels(), contents.array()));
         }
     }
 
@@ -196,7 +213,8 @@ public final class UploadService {
 
     private record UploadRequest(ChunkWriter.Target target, UploadBuffers.Handle rows, boolean needsDigest) {}
 
-    private record ColumnsRequest(long revision, String name, int rowCount, UploadBuffers.Handle contents) {}
+    private record ColumnsRequest(
+            long revision, String name, int rowCount, boolean hasLabels, UploadBuffers.Handle contents) {}
 
     private record LocalChunk(Blob file, @Nullable String digest) {}
 }

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.node;
 
 import java.util.List;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.DigestRequest;
 import org.gngtree.api.FileIdentity;
@@ -50,9 +51,10 @@ final class NodeImportApi implements ImportApi {
     }
 
     @Override
-    public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
+    public void uploadColumns(long importId, int chunkIndex, ChunkColumns columns) {
         ingest.uploads()
-                .uploadLabels(writes.identifyImportStep("labels", importId, chunkIndex), importId, chunkIndex, labels);
+                .uploadColumns(
+                        writes.identifyImportStep("labels", importId, chunkIndex), importId, chunkIndex, columns);
     }
 
     @Override

@@ -3,10 +3,14 @@ package org.gngtree.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.cluster.schedule.Schedules;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.AttributeType;
+import org.gngtree.core.attributes.ColumnSet;
 import org.jspecify.annotations.Nullable;
 
 /** Drives dataset "d" through a state machine with encoded commands. Every chunk has ten rows. */
@@ -88,6 +92,11 @@ final class CatalogFixture {
         CatalogStateMachine restored = new CatalogStateMachine();
         restored.restoreSnapshot(stateMachine.captureSnapshot().get());
         assertThat(restored.getCatalog()).isEqualTo(getCatalog());
+    }
+
+    static String digestLabels(List<String> labels) {
+        return SequenceDigest.digestColumns(ColumnSet.fromColumns(
+                Map.of(ColumnSet.LABEL_NAME, AttributeColumn.copyValues(AttributeType.STRING, labels))));
     }
 
     static Blob createBlob(String name) {

@@ -194,7 +194,7 @@ class FileAdmissionTest {
 
     private static StoredChunk createChunk(int index, String blobName, String rows) {
         return new StoredChunk(index, rows.length(), CatalogFixture.createBlob(blobName))
-                .withDigest(SequenceDigest.digestTexts(
+                .withDigest(CatalogFixture.digestLabels(
                         rows.chars().mapToObj(Character::toString).toList()));
     }
 

@@ -44,7 +44,7 @@ class SequenceDigestTest {
                                 List.of("ab", ""),
                                 List.of("", "a", "b"),
                                 List.of("a", "b", "b"))
-                        .map(SequenceDigest::digestTexts))
+                        .map(CatalogFixture::digestLabels))
                 .doesNotHaveDuplicates();
     }
 }

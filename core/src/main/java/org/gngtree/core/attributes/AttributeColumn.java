@@ -1,5 +1,6 @@
 package org.gngtree.core.attributes;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.AbstractList;
@@ -61,6 +62,16 @@ public record AttributeColumn(AttributeType type, long[] nullBits, long[] number
     public @Nullable Object getJsonValue(int row) {
         Object value = getValue(row);
         return value instanceof LocalDate date ? date.toString() : value;
+    }
+
+    /** Writes a value that is not null: an int64 number, or a string's int32 size and bytes. Stored digests depend on this form. */
+    public void writeValue(int row, ByteBuffer destination) {
+        if (type == AttributeType.STRING) {
+            int size = offsets[row + 1] - offsets[row];
+            destination.putInt(size).put(text, offsets[row], size);
+        } else {
+            destination.putLong(numbers[row]);
+        }
     }
 
     /** Returns a view whose elements {@link #getValue} decodes on access. */

@@ -2,7 +2,7 @@ package org.gngtree.server.http;
 
 import java.util.List;
 import java.util.Map;
-import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DigestRequest;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportApi;
@@ -32,11 +32,10 @@ final class ImportRoutes {
                         .withLoadClass(Route.LoadClass.UPLOAD),
                 Route.createEmpty(
                                 "PUT /v1/imports/{id}/chunks/{index}/labels",
-                                request -> api.uploadLabels(
+                                request -> api.uploadColumns(
                                         request.getLong("id"),
                                         request.getInt("index"),
-                                        request.readJson(ChunkLabels.class, ImportSession.MAX_CHUNK_BYTES)
-                                                .labels()))
+                                        request.readJson(ChunkColumns.class, ImportSession.MAX_CHUNK_BYTES)))
                         .withLoadClass(Route.LoadClass.UPLOAD),
                 Route.createEmpty(
                         "POST /v1/imports/{id}/load",

@@ -5,10 +5,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
-import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.column.PackedStringList;
 import org.gngtree.cluster.runtime.RequestMemory;
@@ -20,6 +21,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.deser.jdk.StringDeserializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 
@@ -34,7 +36,7 @@ final class RequestBody {
     private static final int LABEL_COPY_COUNT = 3;
 
     /** Up to this length, a label that is too long gets the error that names its size. */
-    private static final int MAX_PARSED_LABEL_LENGTH = 16 * ChunkLabels.MAX_LABEL_BYTES;
+    private static final int MAX_PARSED_LABEL_LENGTH = 16 * ChunkColumns.MAX_LABEL_BYTES;
 
     private static final JsonMapper REQUEST_MAPPER =
             ApiJson.MAPPER.rebuild().addModule(UnicodeStrings.createModule()).build();
@@ -46,7 +48,11 @@ final class RequestBody {
                     .build())
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
-            .addModule(new SimpleModule().addAbstractTypeMapping(List.class, PackedStringList.class))
+            // Numbers are kept as text, which is exact, until the type of their column is known.
+            .addModule(new SimpleModule()
+                    .addAbstractTypeMapping(List.class, PackedStringList.class)
+                    .addAbstractTypeMapping(Map.class, AttributeMap.class)
+                    .addDeserializer(Object.class, StringDeserializer.instance))
             .build();
 
     private final long contentLength;
@@ -82,7 +88,7 @@ final class RequestBody {
 
     <T> T readJson(Class<T> type, int limitBytes) {
         try {
-            T value = type == ChunkLabels.class
+            T value = type == ChunkColumns.class
                     ? LABEL_MAPPER.readValue(
                             openStream(limitBytes, LABEL_COPY_COUNT, UPLOAD_WAIT, new UnescapedSize()), type)
                     : parseJson(readBytes(limitBytes, RequestMemory.MAX_WAIT), type);
@@ -95,8 +101,8 @@ final class RequestBody {
                 throw readError;
             }
             throw createInvalid(
-                    type == ChunkLabels.class && exception instanceof StreamConstraintsException
-                            ? "each label must be a string of at most " + ChunkLabels.MAX_LABEL_BYTES + " bytes"
+                    type == ChunkColumns.class && exception instanceof StreamConstraintsException
+                            ? "each label or attribute must have at most " + ChunkColumns.MAX_LABEL_BYTES + " bytes"
                             : JsonErrors.describeError(exception),
                     exception);
         }

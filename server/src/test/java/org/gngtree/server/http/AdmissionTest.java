@@ -108,6 +108,8 @@ class AdmissionTest {
             Map.of(
                             "{\"labels\": 1}",
                             "'labels' must be an array",
+                            "{\"attributes\": {\"a\": [1], \"a\": [2]}}",
+                            "distinct names",
                             "{\"labels\": [[]]}",
                             "'labels[0]' must be a string",
                             "{\"labels\": [\"a\"",
@@ -129,7 +131,7 @@ class AdmissionTest {
                     .mapToObj(row -> row == 256 ? null : "λ".repeat(row % 3))
                     .toList());
             fixture.sendRequest(route, "{\"labels\": " + labels + "}");
-            assertThat(fixture.calls).containsExactly("uploadLabels[1,0," + labels + "]");
+            assertThat(fixture.calls).containsExactly("uploadColumns[1,0,{\"labels\":" + labels + "}]");
         }
     }
 

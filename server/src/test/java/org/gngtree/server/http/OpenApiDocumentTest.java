@@ -24,7 +24,11 @@ class OpenApiDocumentTest {
         }
 
         List<String> expectedOperations = new ArrayList<>(List.of("getHealth", "getReady", "getMetrics"));
-        Stream.of(ClusterApi.class.getMethods()).map(Method::getName).distinct().forEach(expectedOperations::add);
+        Stream.of(ClusterApi.class.getMethods())
+                .filter(method -> !method.isDefault())
+                .map(Method::getName)
+                .distinct()
+                .forEach(expectedOperations::add);
         assertThat(document.findValuesAsString("operationId")).containsExactlyInAnyOrderElementsOf(expectedOperations);
         for (Route route : ApiRoutes.createRoutes(null)) {
             JsonNode operation =

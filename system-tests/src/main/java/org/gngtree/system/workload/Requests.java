@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.gngtree.api.BuildRequest;
-import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
@@ -46,8 +46,8 @@ public final class Requests {
 
     public Request uploadLabels(long importId, int chunkIndex, RowBatch rows) {
         String path = "/v1/imports/" + importId + "/chunks/" + chunkIndex + "/labels";
-        JsonNode body = toJson(new ChunkLabels(
-                LongStream.range(0, rows.rowCount()).mapToObj(rows::getLabel).toList()));
+        JsonNode body = toJson(new ChunkColumns(
+                LongStream.range(0, rows.rowCount()).mapToObj(rows::getLabel).toList(), null));
         return new Request(OperationType.UPLOAD_LABELS, "PUT", path, null, null, body, null);
     }
 

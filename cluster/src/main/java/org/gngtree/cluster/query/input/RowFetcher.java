@@ -3,7 +3,6 @@ package org.gngtree.cluster.query.input;
 import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
-import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.Catalog;
@@ -54,9 +53,8 @@ public final class RowFetcher {
         if (row.vector().length == 0) {
             throw createNotFound(dataset, id);
         }
-        List<AttributeDefinition> attributes = DatasetSchema.createUnnamed(
-                        location.catalog().requireDataset(dataset).dimension())
-                .attributeColumns();
+        List<AttributeDefinition> attributes =
+                location.catalog().requireDataset(dataset).getSchema().attributeColumns();
         return attributes.isEmpty()
                 ? row
                 : row.withAttributes(

@@ -13,7 +13,6 @@ import java.util.function.IntSupplier;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
-import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryBatchRequest;
@@ -211,10 +210,7 @@ public final class QueryService {
     private static List<AttributeDefinition> resolveAttributes(Catalog catalog, String dataset, QueryRequest request) {
         return request.attributes() == null
                 ? List.of()
-                : ColumnLookup.resolveNames(
-                        DatasetSchema.createUnnamed(
-                                catalog.requireDataset(dataset).dimension()),
-                        request.attributes());
+                : ColumnLookup.resolveNames(catalog.requireDataset(dataset).getSchema(), request.attributes());
     }
 
     private List<Answer> createAnswers(
