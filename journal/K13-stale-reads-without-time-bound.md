@@ -1,6 +1,6 @@
 # K13: a cut-off node answers from an older version without a time bound
 
-**Found in** the project's own records ([stale-reads.md](stale-reads.md)). **Not fixed:** a time bound contradicts another promise.
+**Found in** the project's own records ([stale-reads.md](stale-reads.md)). A time bound contradicted another promise, as shown below for release 0.4.0. **Fixed** by narrowing that promise: see [read-lease](read-lease.md).
 
 **How it shows.** A worker that is cut off from all nodes, and holds the chunk, returns a row of a dataset that was deleted ten minutes before.
 
@@ -15,4 +15,4 @@ are down for a day. Running nodes must serve without coordinators, and with two 
 day, and a version is published. W receives the same messages in both runs, none, and so answers in B from the older version. Renewing the lease through
 a majority of the nodes fails in run A too. Letting the publication or the deletion wait for W breaks the promise that builds commit with one worker cut off.
 
-**Test.** `RecreatedDatasetTest.cutOffWorkerRefusesTheDeletedDatasetWithinTenMinutes`, marked as expected to fail.
+**Test.** `RecreatedDatasetTest.cutOffWorkerRefusesTheDeletedDatasetWithinTenMinutes`.

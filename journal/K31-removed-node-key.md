@@ -1,4 +1,4 @@
-# K31: a removed node's key keeps full trust (open)
+# K31: a removed node's key keeps full trust
 
 **Found in** the project's own records, by reading; no script shows it.
 
@@ -8,11 +8,11 @@
 A certificate now states its generation, and a node refuses one below what its `cluster.json` or the catalog lists for that name (`ReplacedKeys`). The transport checks every frame,
 so established connections end too, and its refusal makes the old process exit. The Raft port checks in the handshake (`NodeTrustManager`).
 
-A node whose `cluster.json` is outdated accepts the old key until it has the catalog. A Raft connection from before the replacement is checked only by the generation that it states.
+A node whose `cluster.json` is outdated accepts the old key until it has the catalog.
 
 **Cost.** One map lookup per frame. Certificates of earlier releases count as generation 0, and stay valid.
 
-**Why removed nodes are open.** Nothing that exists proves a removed node to be superseded, and its return is a documented step.
+**Why removed nodes stayed open in 0.4.0.** Nothing that exists proves a removed node to be superseded, and its return is a documented step.
 
 | Option | Obstacle |
 |---|---|
@@ -28,4 +28,27 @@ coordinator, because a sole voter would wait for that entry. `init --add` refuse
 so a machine at that address starts under its name instead; deleting the entry would undo the revocation.
 
 **Tests.** `TransportSecurityTest.refusesKeyOfReplacedNode` and `refusesReplacedKeyOnEstablishedConnection`, `refusesKeyOfRemovedWorkerAfterItsReplacementInTheConfiguration`, and `RaftPortTest.membersWithReplacedKeyElectNoLeader`.
-`TransportSecurityTest.refusesKeyOfRemovedNode` is expected to fail.
+
+## The fix
+
+`node remove` records the node's name and generation in the catalog, and `node add` lifts that. The first obstacle above thus became one more step for the operator. Removals in the logs of
+earlier releases revoke nothing, because a coordinator that replays them must reach the state of one that starts from a snapshot.
+
+| Path | Check |
+|---|---|
+| Transport | Each frame, as for a replaced key |
+| Raft port | The handshake, and now each message, in a gRPC interceptor. That also closes the gap for replaced keys |
+| Calls to the leader, and `RegisterNodes` | The stated name, so that a cluster without TLS behaves alike, and a delayed registration cannot undo a removal |
+| A restarted node without a catalog | `revocations.json`, written in the background |
+
+**Readmitting only with a new key** would make revocations monotonic, and is what `init --replace` does. But it needs `ca.key` and a copy to the machine, while rows are missing. Lifting a revocation has two traps instead:
+
+- The refusal of a key ends the refused process. A node that missed the readmission would end a healthy one, even the leader. Never exiting would leave a removed coordinator running,
+  since it no longer gets the poll reply that ended it. The refusal is therefore fatal only if its sender has just heard from a leader and its receiver has not.
+- A node that was down during a readmission refuses that coordinator, which may now lead, and so could never get the catalog. It asks the other coordinators for later revocations (`RevocationTracker`).
+
+**Limits.** A node that was cut off or down during the removal, or has lost its disk, accepts the key until it has the catalog. A restore returns to the backup's revocations. Clients check only the authority and
+the host name, so they would accept the key at the removed node's address.
+
+**Tests.** `TransportSecurityTest.refusesKeyOfRemovedNode` now records the removal; it had only omitted the node from `cluster.json`, which the second option above rules out.
+Also `RaftPortTest`, `NodeRemovalTest` and, with real processes, `RemovedNodeIT`.

@@ -39,6 +39,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [index-format-2](index-format-2.md) | One planned format for attribute frames, streamed subtrees and kept codebooks |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | | [dataset-revisions](dataset-revisions.md) | Snapshots, and a revision that no answer goes below |
+| | [read-lease](read-lease.md) | Bounding stale reads, also without a leader and while workers change |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [lost-input](lost-input.md) | Restoring lost chunks, and checking the input before a deletion |
 | | [zone-spread](zone-spread.md) | One zone per replica, and the choice of repair targets |

@@ -17,7 +17,7 @@ public interface MemberApi {
     void setDraining(String worker, boolean draining, @Nullable String idempotencyKey);
 
     /**
-     * {@code DELETE /v1/nodes/{name}[?abandon_orphaned_files=true]}: forgets a stopped node, and declares the data on its disk lost.
+     * {@code DELETE /v1/nodes/{name}[?abandon_orphaned_files=true]}: forgets a stopped node, revokes its key, and declares the data on its disk lost.
      * Unless {@code abandonOrphanedFiles}, that is refused for a worker that may hold files of the {@link OrphanList}.
      */
     void removeNode(String node, boolean abandonOrphanedFiles, @Nullable String idempotencyKey);
@@ -26,6 +26,6 @@ public interface MemberApi {
         removeNode(node, false, idempotencyKey);
     }
 
-    /** {@code POST /v1/nodes/{name}/admission}: makes a running coordinator a voter. A repetition has no further effect. */
-    void addNode(String node);
+    /** {@code POST /v1/nodes/{name}/admission}: readmits a removed node, and makes a running coordinator a voter. */
+    void addNode(String node, @Nullable String idempotencyKey);
 }

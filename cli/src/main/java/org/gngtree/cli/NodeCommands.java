@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "node",
-        description = "List, add, drain and remove the nodes of a cluster.",
+        description = "List, drain, remove and add the nodes of a cluster.",
         synopsisSubcommandLabel = "COMMAND")
 final class NodeCommands {
     private final Console console;
@@ -48,7 +48,9 @@ final class NodeCommands {
         }
     }
 
-    @Command(name = "remove", description = "Forget a stopped node, and declare the data on its disk lost.")
+    @Command(
+            name = "remove",
+            description = "Forget a stopped node, revoke its key, and declare the data on its disk lost.")
     void removeNode(
             @Parameters(paramLabel = "NAME", description = "The node.") String name,
             @Option(
@@ -62,12 +64,12 @@ final class NodeCommands {
         }
     }
 
-    @Command(name = "add", description = "Make a running coordinator a voter.")
+    @Command(name = "add", description = "Readmit a removed node, and make a running coordinator a voter.")
     void addNode(
             @Parameters(paramLabel = "NAME", description = "The node.") String name,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            client.addNode(name);
+            client.addNode(name, null);
             console.printResult(Map.of("added", name));
         }
     }

@@ -45,7 +45,9 @@ public sealed interface MemberCalls extends MemberApi permits GngTreeClient {
     }
 
     @Override
-    default void addNode(String node) {
-        getConnection().executeCall(ApiCall.create("POST", "/v1/nodes/" + ApiCall.encodeName(node) + "/admission"));
+    default void addNode(String node, @Nullable String idempotencyKey) {
+        getConnection()
+                .executeCall(ApiCall.create("POST", "/v1/nodes/" + ApiCall.encodeName(node) + "/admission")
+                        .withIdempotencyKey(idempotencyKey));
     }
 }

@@ -93,6 +93,10 @@ public final class DataDirectory implements Closeable {
         return path.resolve("raft");
     }
 
+    Path getRevocationFile() {
+        return path.resolve("revocations.json");
+    }
+
     Path getAuditDirectory() {
         return path.resolve("audit");
     }

@@ -15,6 +15,7 @@ import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.node.RevocationTracker;
 import org.gngtree.cluster.raft.LogRecovery;
 import org.gngtree.cluster.raft.RatisLog;
 import org.gngtree.cluster.raft.RatisOptions;
@@ -181,6 +182,10 @@ public final class NodeServer {
         transport.setUsableLevels(clusterNode::getUsableFeatureLevels);
         if (tls != null) {
             trackGenerations(tls.getReplacedKeys(), clusterNode);
+            trackRevocations(
+                    tls.getReplacedKeys(),
+                    clusterNode.getRevocationTracker(),
+                    new RevocationFile(directory.getRevocationFile(), scheduler));
         }
         warmUp.startNode(clusterNode);
         ApiServer.start(
@@ -210,6 +215,14 @@ public final class NodeServer {
     private void trackGenerations(ReplacedKeys replacedKeys, ClusterNode clusterNode) {
         configuration.nodes().forEach(other -> replacedKeys.recordGeneration(other.name(), other.resolveGeneration()));
         clusterNode.addMemberListener(other -> replacedKeys.recordGeneration(other.name(), other.resolveGeneration()));
+    }
+
+    private static void trackRevocations(ReplacedKeys keys, RevocationTracker tracker, RevocationFile file) {
+        keys.setCurrencyCheck(tracker::isCurrent);
+        tracker.trackFrom(file.getStored(), revocations -> {
+            keys.setRevocations(revocations);
+            file.startWrite(revocations);
+        });
     }
 
     private ClusterSettings createSettings() {

@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.config.Revocations;
 import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.cluster.system.MutualTls;
 import org.gngtree.cluster.system.NettyTransport;
@@ -33,8 +35,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs transports with generated credentials. All use one cluster id, so that only TLS can refuse a peer. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -146,20 +148,53 @@ class TransportSecurityTest {
         assertThat(requestCount).hasValue(0);
     }
 
-    /** The coordinator's configuration lists no worker-1, as after its removal. */
     @Test
-    @ExpectedToFail("K31: the key of a removed node stays valid until all certificates are rotated")
     void refusesKeyOfRemovedNode() throws IOException {
         Path path = directory.resolve("own");
         ClusterConfiguration remaining = ClusterConfiguration.read(path);
         ClusterInitializer.addNodes(path, List.of(), List.of(NodeAddress.parse("127.0.0.1:9000")));
         MutualTls coordinatorTls = MutualTls.create(readCredentials("coordinator-0"));
         recordGenerations(remaining, coordinatorTls);
+        recordRemoval(coordinatorTls, "worker-1", /* isReadmitted= */ false);
 
         assertRefused(coordinatorTls, MutualTls.create(readCredentials("worker-1")));
+        assertRefused(MutualTls.create(readCredentials("worker-1")), coordinatorTls);
     }
 
-    /** The manual's step for a machine that leaves: the coordinator restarts with a replacement that never runs. */
+    @ParameterizedTest
+    @CsvSource({"true, false, true", "false, false, false", "true, true, false"})
+    void refusesRemovedKeyOnEstablishedConnectionUntilItsReadmission(
+            boolean isReceiverCurrent, boolean isCallerCurrent, boolean endsCaller) throws IOException {
+        MutualTls receiverTls = MutualTls.create(readCredentials("coordinator-0"));
+        MutualTls callerTls = MutualTls.create(own);
+        receiverTls.getReplacedKeys().setCurrencyCheck(() -> isReceiverCurrent);
+        callerTls.getReplacedKeys().setCurrencyCheck(() -> isCallerCurrent);
+        String address = startNode(receiverTls);
+        startNode(callerTls);
+        callFromLastNode(address, new byte[1]).join();
+
+        recordRemoval(receiverTls, "worker-0", /* isReadmitted= */ false);
+        assertThatThrownBy(callFromLastNode(address, new byte[1])::join).hasMessageContaining("has been removed");
+        assertThat(requestCount).hasValue(1);
+        assertThat(transports.getLast().getReplacementNotice().isDone()).isEqualTo(endsCaller);
+
+        recordRemoval(receiverTls, "worker-0", /* isReadmitted= */ true);
+        startNode(callerTls);
+        assertThat(callFromLastNode(address, new byte[1]).join()).hasSize(1);
+    }
+
+    @Test
+    void acceptsReplacementOfRemovedNode() throws IOException {
+        MutualTls coordinatorTls = MutualTls.create(readCredentials("coordinator-0"));
+        recordRemoval(coordinatorTls, "worker-0", /* isReadmitted= */ false);
+        replaceWorker(coordinatorTls);
+        String address = startNode(coordinatorTls);
+        startNode(MutualTls.create(readCredentials("worker-0")));
+
+        assertThat(callFromLastNode(address, new byte[1]).join()).hasSize(1);
+    }
+
+    /** A release before 0.5.0 has removed the worker. The coordinator restarts with a replacement that never runs. */
     @Test
     void refusesKeyOfRemovedWorkerAfterItsReplacementInTheConfiguration() throws IOException {
         Path path = directory.resolve("own");
@@ -204,6 +239,15 @@ class TransportSecurityTest {
                 ClusterInitializer.replaceNode(
                         directory.resolve("own"), "worker-0", NodeAddress.parse("127.0.0.1:9000")),
                 informedTls);
+    }
+
+    private void recordRemoval(MutualTls tls, String name, boolean isReadmitted) throws IOException {
+        long generation = ClusterConfiguration.read(directory.resolve("own"))
+                .getNode(name)
+                .resolveGeneration();
+        tls.getReplacedKeys()
+                .setRevocations(Revocations.NONE.withRemoval(
+                        1, name, new Revocations.Removal(NodeRole.WORKER, generation, isReadmitted)));
     }
 
     private static void recordGenerations(ClusterConfiguration configuration, MutualTls tls) {

@@ -159,7 +159,7 @@ class LostChunkTest {
                 assertThat(verifyVersion().valid()).isFalse();
             }
 
-            cluster.startNode(builder);
+            scripted.readmitNode(builder);
             scripted.client.sleep(COLLECTION_DURATION);
 
             assertInputIsRestored();
@@ -194,7 +194,7 @@ class LostChunkTest {
             scripted.client.sleep(Duration.ofSeconds(30));
             corruptReplicas(cluster.getCommittedCatalog().requireBlob(blob.name()));
 
-            cluster.startNode(holder);
+            scripted.readmitNode(holder);
             scripted.client.sleep(COLLECTION_DURATION);
 
             assertInputIsRestored();

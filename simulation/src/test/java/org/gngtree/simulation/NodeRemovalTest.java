@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import org.gngtree.cluster.config.Revocations;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
 /** Checks which nodes can be removed, and what a removal does to a node that returns. */
 class NodeRemovalTest {
-    private final ScriptedCluster scripted = new ScriptedCluster();
+    private ScriptedCluster scripted = new ScriptedCluster();
 
     /** A removal is repeated with its idempotency key at each stage of a worker's return under the same name. */
     @Test
@@ -25,7 +32,7 @@ class NodeRemovalTest {
             assertThat(isMember(worker)).isFalse();
             assertThatThrownBy(() -> removeNode(worker, "second")).hasMessageContaining("does not exist");
 
-            scripted.cluster.startNode(worker);
+            scripted.readmitNode(worker);
             scripted.convergence.awaitNodes();
             removeNode(worker, "first");
             assertThatThrownBy(() -> removeNode(worker, "third")).hasMessageContaining("still running");
@@ -43,6 +50,57 @@ class NodeRemovalTest {
 
             removeNode(worker, "fourth");
             assertThat(isMember(worker)).isFalse();
+        });
+    }
+
+    @Test
+    void removedWorkerRegistersOnlyAfterItsReadmission() {
+        Map<String, ClusterNode> nodes = new HashMap<>();
+        scripted = new ScriptedCluster(createFactory(nodes::put));
+        scripted.runUnchecked(() -> {
+            SimulatedNode worker = scripted.cluster.getNode("worker-0");
+            stopWorker(worker);
+            removeNode(worker, "first");
+            scripted.readmitNode(worker);
+            scripted.convergence.awaitNodes();
+            assertThat(nodes.get("worker-0").getReplacementNotice()).isNotDone();
+
+            stopWorker(worker);
+            removeNode(worker, "second");
+            // This repeats the idempotency key of the first readmission.
+            scripted.readmitNode(worker);
+            scripted.client.sleep(Duration.ofMinutes(1));
+            assertThat(isMember(worker)).isFalse();
+            assertThat(worker.findApi().getNodeStatus().catalogRevision()).isZero();
+            assertThat(nodes.get("worker-0").getReplacementNotice().getNow("")).contains("gngtree node add worker-0");
+        });
+    }
+
+    /** The partition stands for the worker's refusal of a readmitted leader. */
+    @Test
+    void restartedWorkerLearnsOfAReadmissionWithoutReachingTheLeader() {
+        AtomicReference<Revocations> stored = new AtomicReference<>(Revocations.NONE);
+        scripted = new ScriptedCluster(createFactory((name, node) -> {
+            if (name.equals("worker-0")) {
+                node.getRevocationTracker().trackFrom(stored.get(), stored::set);
+            }
+        }));
+        scripted.runUnchecked(() -> {
+            SimulatedNode removed = scripted.cluster.getNode("worker-1");
+            stopWorker(removed);
+            removeNode(removed, "key");
+            stopWorker(scripted.cluster.getNode("worker-0"));
+            scripted.readmitNode(removed);
+            assertThat(stored.get().checkNode("worker-1", 0)).isPresent();
+
+            String leader = scripted.cluster.getLogGroup().findLeader().getName();
+            scripted.cluster
+                    .getNetwork()
+                    .addPartition((source, target) -> List.of(source, target).containsAll(List.of("worker-0", leader)));
+            scripted.cluster.startNode(scripted.cluster.getNode("worker-0"));
+            scripted.convergence.waitUntilResolved(
+                    "readmission-spreads",
+                    () -> stored.get().checkNode("worker-1", 0).orElse(null));
         });
     }
 
@@ -81,6 +139,15 @@ class NodeRemovalTest {
             assertThatThrownBy(() -> removeNode(scripted.cluster.getNode(leader), "fourth"))
                     .hasMessageContaining("only voter");
         });
+    }
+
+    private static NodeFactory createFactory(BiConsumer<String, ClusterNode> actionBeforeStart) {
+        return (descriptor, settings, runtime, log) -> {
+            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log);
+            actionBeforeStart.accept(descriptor.name(), node);
+            node.start();
+            return node.getApi();
+        };
     }
 
     private void stopWorker(SimulatedNode worker) {

@@ -20,7 +20,7 @@ class ReturningWorkerTest {
             removeWorkers(holders);
             assertThat(scripted.findFirstChunk().replicas()).isEmpty();
 
-            scripted.cluster.startNode(holders.getFirst());
+            scripted.readmitNode(holders.getFirst());
             holders.subList(1, holders.size()).forEach(scripted.cluster::retireNode);
 
             checkInputIsRestored();
@@ -30,7 +30,7 @@ class ReturningWorkerTest {
     @Test
     void adoptsACopyOfAChunkWhoseReplicasAreLost() {
         scripted.runScenario(() -> {
-            scripted.cluster.startNode(removeLastIntactHolder());
+            scripted.readmitNode(removeLastIntactHolder());
 
             checkInputIsRestored();
         });
@@ -41,7 +41,7 @@ class ReturningWorkerTest {
         scripted.runScenario(() -> {
             SimulatedNode holder = removeLastIntactHolder();
             List<SimulatedNode> coordinators = scripted.cluster.listNodes(node -> !node.isWorker());
-            scripted.cluster.startNode(holder);
+            scripted.readmitNode(holder);
             while (!scripted.cluster.getCommittedCatalog().members().containsKey(holder.getName())) {
                 scripted.client.sleep(Duration.ofMillis(1));
             }

@@ -80,6 +80,12 @@ final class ScriptedCluster {
                 3, workerCount, zoneCount, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
     }
 
+    /** Lifts the revocation of a removed node, and starts it. */
+    void readmitNode(SimulatedNode node) {
+        client.runWithRetries("add", api -> api.addNode(node.getName(), node.getName()));
+        cluster.startNode(node);
+    }
+
     Blob findFirstChunk() {
         Catalog catalog = cluster.getCommittedCatalog();
         return catalog.requireBlob(

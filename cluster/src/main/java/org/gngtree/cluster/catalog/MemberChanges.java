@@ -2,6 +2,7 @@ package org.gngtree.cluster.catalog;
 
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.config.Revocations;
 import org.pcollections.TreePMap;
 
@@ -12,6 +13,10 @@ import org.pcollections.TreePMap;
  */
 public record MemberChanges(SortedMap<String, Long> joinRevisions, Revocations revocations) {
     static final MemberChanges NONE = new MemberChanges(TreePMap.empty(), Revocations.NONE);
+
+    boolean isRevoked(NodeDescriptor node) {
+        return revocations.checkNode(node.name(), node.resolveGeneration()).isPresent();
+    }
 
     MemberChanges withJoin(String worker, long revision) {
         return new MemberChanges(TreePMap.fromSortedMap(joinRevisions).plus(worker, revision), revocations);

@@ -7,6 +7,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.config.Revocations;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that change nodes and replica placement. */
@@ -14,7 +15,7 @@ public final class MemberCommands {
     private MemberCommands() {}
 
     /**
-     * Adds nodes or updates their descriptions. It skips a node that does not support the feature level.
+     * Adds nodes or updates their descriptions. It skips a node that is removed or does not support the feature level.
      *
      * @param recordsJoins whether the command updates {@link MemberChanges#joinRevisions}; null up to catalog format 5
      */
@@ -29,7 +30,8 @@ public final class MemberCommands {
             int level = selectFeatureLevel(editor.getBase());
             editor.setFeatureLevel(level);
             for (Registration registration : registrations) {
-                if (!registration.resolveFeatureLevels().containsLevel(level)) {
+                if (!registration.resolveFeatureLevels().containsLevel(level)
+                        || editor.getBase().memberChanges().isRevoked(registration.descriptor())) {
                     continue;
                 }
                 Member previous =
@@ -140,9 +142,42 @@ public final class MemberCommands {
         }
     }
 
-    /** Forgets a node and its replicas. The key stops a delayed duplicate from removing a later node of that name. */
-    public record RemoveNode(String key, String node) implements Command {
+    /** Lifts the revocation of a removed node. The key stops a delayed duplicate from undoing a later removal. */
+    public record AddNode(String key, String node) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("node-addition/" + key, "adding " + node, () -> {
+                Revocations.Removal removal = editor.getBase()
+                        .memberChanges()
+                        .revocations()
+                        .removals()
+                        .get(node);
+                if (removal != null) {
+                    recordRemoval(editor, node, new Revocations.Removal(removal.role(), removal.generation(), true));
+                }
+                return 0;
+            });
+        }
+    }
+
+    private static void recordRemoval(CatalogEditor editor, String name, Revocations.Removal removal) {
+        long revision = editor.getBase().revision() + 1;
+        editor.updateMemberChanges(
+                changes -> changes.withRevocations(changes.revocations().withRemoval(revision, name, removal)));
+    }
+
+    /**
+     * Forgets a node and its replicas. The key stops a delayed duplicate from removing a later node of that name.
+     *
+     * @param revokesKey whether the node is refused until an {@link AddNode}; null up to catalog format 5
+     */
+    public record RemoveNode(
+            String key, String node, @Nullable Boolean revokesKey) implements Command {
         private static final String KEY_PREFIX = "node-removal/";
+
+        public RemoveNode(String key, String node) {
+            this(key, node, true);
+        }
 
         /** Returns whether {@code catalog} has applied a removal with this key, so that this one changes no member. */
         public boolean isKeyUsedIn(Catalog catalog) {
@@ -152,6 +187,16 @@ public final class MemberCommands {
         @Override
         public long applyTo(CatalogEditor editor) {
             return editor.applyOnce(KEY_PREFIX + key, "removing " + node, () -> {
+                Member member = editor.getBase().members().get(node);
+                if (Boolean.TRUE.equals(revokesKey) && member != null) {
+                    recordRemoval(
+                            editor,
+                            node,
+                            new Revocations.Removal(
+                                    member.descriptor().role(),
+                                    member.descriptor().resolveGeneration(),
+                                    false));
+                }
                 editor.removeMember(node);
                 return 0;
             });

@@ -2,6 +2,7 @@ package org.gngtree.cluster.config;
 
 import java.util.Optional;
 import java.util.SortedMap;
+import org.gngtree.api.NodeRole;
 import org.pcollections.TreePMap;
 
 /**
@@ -33,6 +34,6 @@ public record Revocations(long revision, SortedMap<String, Removal> removals) {
         return new Revocations(newRevision, TreePMap.fromSortedMap(removals).plus(name, removal));
     }
 
-    /** The generation that a node had at its removal, and whether an operator has readmitted it since. */
-    public record Removal(long generation, boolean readmitted) {}
+    /** The role and generation that a node had at its removal, and whether an operator has readmitted it since. */
+    public record Removal(NodeRole role, long generation, boolean readmitted) {}
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -94,6 +95,7 @@ public final class Leadership {
     public <Q> Q admitRequest(LeaderRequest<Q> request) {
         checkNotReplaced(request.sender(), request.generation());
         historyGuard.admitRequest(request);
+        checkNotRevoked(request.sender(), request.generation());
         return request.body();
     }
 
@@ -290,6 +292,18 @@ public final class Leadership {
         if (generation < latestGeneration) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN, NodeDescriptor.describeReplacement(name, generation, latestGeneration));
+        }
+    }
+
+    /** The refusal ends the caller's process, so a barrier must show that no later leader has readmitted it. */
+    private void checkNotRevoked(String name, long generation) {
+        Supplier<Optional<String>> refusal =
+                () -> getCatalog().memberChanges().revocations().checkNode(name, generation);
+        if (refusal.get().isPresent()) {
+            awaitReadBarrier();
+            refusal.get().ifPresent(reason -> {
+                throw new ApiException(ErrorCode.FORBIDDEN, reason);
+            });
         }
     }
 

@@ -71,6 +71,7 @@ public final class ClusterNode {
     private final DiskProbe diskProbe;
     private final ReplicaReconciler reconciler;
     private final OrphanDrainer orphanDrainer;
+    private final RevocationTracker revocationTracker;
     private final ReadLease readLease;
     private final CatalogReader catalogReader;
     private final VersionLoader versionLoader;
@@ -115,6 +116,7 @@ public final class ClusterNode {
         orphanDrainer = new OrphanDrainer(node, store, transfer, replicator, orphans, orphanService);
         Conversions conversions = new ShardConversions();
         reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe, orphans, conversions);
+        revocationTracker = new RevocationTracker(node);
         readLease = new ReadLease(node);
         catalogReader = new CatalogReader(node, readLease);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
@@ -154,7 +156,12 @@ public final class ClusterNode {
                 new NodeScheduleApi(node),
                 new NodeRecoveryApi(node, adoption),
                 orphanService,
-                new NodeMemberApi(node, readLease, new QueryStatisticsCollector(node, queryCounters), coordinator));
+                new NodeMemberApi(
+                        node,
+                        readLease,
+                        versionLoader,
+                        new QueryStatisticsCollector(node, queryCounters),
+                        coordinator));
     }
 
     /** Starts the node in the background. */
@@ -190,6 +197,7 @@ public final class ClusterNode {
                             () -> diskProbe.isUnusable() ? Optional.empty() : Optional.of(reconciler.getReport()))
                     .start();
             new CatalogGossip(node).start();
+            revocationTracker.start();
             quorumRead.start();
             new LeaseRenewer(node, readLease).start();
             startMaintenance("Detecting pauses", catalogReader::checkForPause);
@@ -233,6 +241,10 @@ public final class ClusterNode {
     /** Returns the supported feature levels that are not below the active one, as far as this node knows it. */
     public FeatureLevels getUsableFeatureLevels() {
         return featureLevels.dropLevelsBelow(node.getCatalog().resolveFeatureLevel());
+    }
+
+    public RevocationTracker getRevocationTracker() {
+        return revocationTracker;
     }
 
     public ClusterApi getApi() {

@@ -13,11 +13,13 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.config.Revocations;
 import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.monitor.QueryStatisticsCollector;
+import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.core.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeMemberApi implements MemberApi {
     private final NodeContext node;
     private final ReadLease lease;
+    private final VersionLoader versionLoader;
     private final CatalogClient catalogClient;
     private final WriteRequests writes;
     private final QueryStatisticsCollector queryStatistics;
@@ -33,10 +36,12 @@ final class NodeMemberApi implements MemberApi {
     NodeMemberApi(
             NodeContext node,
             ReadLease lease,
+            VersionLoader versionLoader,
             QueryStatisticsCollector queryStatistics,
             @Nullable Coordinator coordinator) {
         this.node = node;
         this.lease = lease;
+        this.versionLoader = versionLoader;
         this.catalogClient = node.catalogClient();
         this.writes = new WriteRequests(node);
         this.queryStatistics = queryStatistics;
@@ -94,11 +99,25 @@ final class NodeMemberApi implements MemberApi {
                         ClientRequest.create(WriteRequests.resolveRequestId(key), "remove-node", name),
                         new MemberCommands.RemoveNode(key, name),
                         abandonOrphanedFiles));
+        versionLoader.activateRevision(node.getCatalog().revision());
     }
 
     @Override
-    public void addNode(String name) {
-        Member member = catalogClient.readLatest().members().get(name);
+    public void addNode(String name, @Nullable String idempotencyKey) {
+        Catalog catalog = catalogClient.readLatest();
+        Member member = catalog.members().get(name);
+        Revocations.Removal removal =
+                catalog.memberChanges().revocations().removals().get(name);
+        if (member == null && removal != null) {
+            writes.submitRequest(idempotencyKey, key -> new MemberCommands.AddNode(key, name), "add-node", name);
+            versionLoader.activateRevision(node.getCatalog().revision());
+            if (removal.role() == NodeRole.WORKER) {
+                return;
+            }
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    name + " is readmitted; start it, and repeat this request to make it a voter");
+        }
         // The error is retryable, because the node may be starting.
         if (member == null || catalogClient.hasHeartbeatTimedOut(name)) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no node named '" + name + "' is running in this cluster");

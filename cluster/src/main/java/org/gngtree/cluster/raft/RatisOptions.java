@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import javax.net.ssl.TrustManager;
+import org.gngtree.cluster.system.NodeTrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,5 +51,5 @@ public record RatisOptions(
     public record Member(String name, long generation, String raftAddress, String transportAddress) {}
 
     /** The paths are PEM files; the private key is in PKCS#8 format. */
-    public record Tls(TrustManager trustManager, Path certificate, Path privateKey) {}
+    public record Tls(NodeTrustManager trustManager, Path certificate, Path privateKey) {}
 }

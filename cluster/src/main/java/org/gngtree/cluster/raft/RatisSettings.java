@@ -62,6 +62,9 @@ final class RatisSettings {
         Parameters parameters = new Parameters();
         RatisOptions.Tls tls = options.tls();
         if (tls != null) {
+            GrpcConfigKeys.Server.setServicesCustomizer(
+                    parameters,
+                    (server, _) -> server.intercept(new RevokedKeyInterceptor(tls.trustManager()::checkSession)));
             GrpcConfigKeys.TLS.setConf(
                     parameters,
                     GrpcTlsConfig.newBuilder()

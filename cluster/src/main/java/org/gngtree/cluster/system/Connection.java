@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -269,13 +270,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
         awaitingHello = true;
         owner.removeConnection(peerAddress, this);
         owner.getAdmission().logRefusal("refusing a connection: " + reason);
-        sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, Frame.REPLACED_KEY, reason));
+        sendFrame(Frame.createText(
+                Frame.Type.REFUSAL,
+                0,
+                owner.getAdmission().selectRefusalName(Objects.requireNonNull(peerKeyOwner)),
+                reason));
     }
 
     private void receiveRefusal(Frame refusal) {
         String reason = refusal.getText();
         owner.getAdmission().getClusterIdentity().recordOffer(peerAddress, refusal.name());
-        if (refusal.name().equals(Frame.REPLACED_KEY)) {
+        if (owner.getAdmission().isFatalRefusal(refusal.name())) {
             owner.getAdmission().getReplacementNotice().complete(reason);
         }
         owner.getAdmission().logRefusal("%s refused the connection: %s".formatted(peerAddress, reason));

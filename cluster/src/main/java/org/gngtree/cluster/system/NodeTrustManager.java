@@ -8,6 +8,8 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -73,6 +75,16 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
     @Override
     public X509Certificate[] getAcceptedIssuers() {
         return authority.getAcceptedIssuers();
+    }
+
+    /** Returns the reason to refuse the peer of an established {@code session}, if there is one. */
+    public Optional<String> checkSession(SSLSession session) {
+        try {
+            return replacedKeys.checkOwner(
+                    ReplacedKeys.Owner.fromCertificate((X509Certificate) session.getPeerCertificates()[0]));
+        } catch (SSLPeerUnverifiedException exception) {
+            return Optional.of("the peer has presented no certificate");
+        }
     }
 
     private void checkNotReplaced(X509Certificate[] chain) throws CertificateException {

@@ -173,6 +173,24 @@ final class PeerAdmission {
                 : tls.getReplacedKeys().checkOwner(owner);
     }
 
+    /** Returns the name of the frame that refuses the key of {@code owner}. A node that lags may have missed a readmission. */
+    String selectRefusalName(ReplacedKeys.Owner owner) {
+        ReplacedKeys keys = Objects.requireNonNull(options.tls()).getReplacedKeys();
+        if (keys.isReplaced(owner)) {
+            return Frame.REPLACED_KEY;
+        }
+        return keys.isCurrent() ? Frame.REMOVED_KEY : "";
+    }
+
+    /** Returns whether a refusal with {@code name} ends this process. A node that the leader serves is not removed. */
+    boolean isFatalRefusal(String name) {
+        MutualTls tls = options.tls();
+        return name.equals(Frame.REPLACED_KEY)
+                || (name.equals(Frame.REMOVED_KEY)
+                        && tls != null
+                        && !tls.getReplacedKeys().isCurrent());
+    }
+
     CompletableFuture<String> getReplacementNotice() {
         return replacementNotice;
     }

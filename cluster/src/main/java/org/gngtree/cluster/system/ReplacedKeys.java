@@ -4,17 +4,39 @@ import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.security.auth.x500.X500Principal;
+import org.gngtree.cluster.config.Revocations;
 
 /**
- * The highest known generation of each node's name. A certificate states the generation for which it was issued, so the
+ * The highest known generation of each node's name, and the removed nodes. A certificate states the generation for which it was issued, so the
  * key of a replaced node can be refused although the cluster's authority has certified it. Thread-safe.
  */
 public final class ReplacedKeys {
     private final Map<String, Long> generations = new ConcurrentHashMap<>();
+    private volatile Revocations revocations = Revocations.NONE;
+    private volatile BooleanSupplier isCurrent = () -> false;
+
+    public void setRevocations(Revocations newRevocations) {
+        revocations = newRevocations;
+    }
+
+    /** {@code check}, which must not block, tells whether a leader has just confirmed the revocations. */
+    public void setCurrencyCheck(BooleanSupplier check) {
+        isCurrent = check;
+    }
+
+    boolean isCurrent() {
+        return isCurrent.getAsBoolean();
+    }
+
+    /** Unlike a removal, a replacement is never undone. */
+    boolean isReplaced(Owner owner) {
+        return owner.generation < generations.getOrDefault(owner.name, 0L);
+    }
 
     public void recordGeneration(String name, long generation) {
         generations.merge(name, generation, Math::max);
@@ -24,7 +46,7 @@ public final class ReplacedKeys {
     Optional<String> checkOwner(Owner owner) {
         long latestGeneration = generations.getOrDefault(owner.name, 0L);
         return owner.generation >= latestGeneration
-                ? Optional.empty()
+                ? revocations.checkNode(owner.name, owner.generation)
                 : Optional.of(
                         ("%s has been replaced: its certificate has generation %d, but the cluster knows generation"
                                         + " %d. Stop this node for good or, if it is the replacement, copy its current"

@@ -17,7 +17,9 @@ import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.util.ProtoUtils;
+import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.config.Revocations;
 import org.gngtree.cluster.system.NodeTrustManager;
 import org.gngtree.cluster.system.PemFiles;
 import org.gngtree.cluster.system.ReplacedKeys;
@@ -74,6 +76,21 @@ class RaftPortTest {
             group.awaitOpenPort(0);
             group.awaitOpenPort(1);
             group.assertNoLeader();
+        }
+    }
+
+    /** Both members have the same key, so the follower refuses the leader's open stream of entries. */
+    @Test
+    void removedKeyCommitsNothingOnAnEstablishedConnection() throws Exception {
+        RatisOptions.Tls credentials = createSelfSignedCredentials("removed");
+        try (LoopbackGroup group = new LoopbackGroup(root, 2)) {
+            group.setCredentials(_ -> credentials);
+            int leader = group.startGroup(10);
+
+            replacedKeys.setRevocations(Revocations.NONE.withRemoval(
+                    1, "removed", new Revocations.Removal(NodeRole.COORDINATOR, 0, false)));
+
+            assertThat(group.appendCommand(leader, 16).join()).isFalse();
         }
     }
 

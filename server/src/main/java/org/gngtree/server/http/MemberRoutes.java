@@ -14,11 +14,13 @@ final class MemberRoutes {
                         .withLoadClass(Route.LoadClass.UNLIMITED),
                 Route.createJson("GET /v1/cluster", _ -> api.getClusterStatus()),
                 Route.createJson("GET /v1/cluster/query-statistics", _ -> api.getQueryStatistics()),
-                Route.createEmpty("POST /v1/nodes/{name}/admission", request -> api.addNode(request.getString("name"))),
                 Route.createEmpty(
                         "PUT /v1/nodes/{name}/draining?enabled",
                         request -> api.setDraining(
                                 request.getString("name"), request.getBoolean("enabled"), request.getIdempotencyKey())),
+                Route.createEmpty(
+                        "POST /v1/nodes/{name}/admission",
+                        request -> api.addNode(request.getString("name"), request.getIdempotencyKey())),
                 Route.createEmpty(
                         "DELETE /v1/nodes/{name}?abandon_orphaned_files",
                         request -> api.removeNode(

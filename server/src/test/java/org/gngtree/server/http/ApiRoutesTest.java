@@ -81,6 +81,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/verify?version=2 | '' | 200 | verifyVersion["d",2]
                     GET /v1/node | '' | 200 | getNodeStatus
                     GET /v1/cluster | '' | 200 | getClusterStatus
+                    POST /v1/nodes/w/admission | '' | 204 | addNode["w","key"]
                     PUT /v1/nodes/w/draining?enabled=true | '' | 204 | setDraining["w",true,"key"]
                     GET /v1/datasets/d/tree | '' | 200 | getTreeNode["d",null,null,null]
                     GET /v1/datasets/d/tree?path=1.2&version=3&known_generation=4 | '' | 200 | getTreeNode["d",3,"1.2",4]

@@ -70,6 +70,7 @@ class MaintenanceIT {
                     cluster.removeNode(coordinator);
                     scenario.logEvent("removed " + coordinator);
                     scenario.awaitWrites();
+                    cluster.readmitCoordinator(coordinator);
                     cluster.addCoordinator(coordinator);
                 }
             });

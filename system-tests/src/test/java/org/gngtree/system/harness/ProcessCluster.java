@@ -174,6 +174,19 @@ public final class ProcessCluster implements AutoCloseable {
         });
     }
 
+    /** Lifts the revocation of a removed coordinator, which must precede its start. */
+    public void readmitCoordinator(NodeProcess node) throws Exception {
+        Waiting.waitUntil(
+                node + " to be readmitted",
+                () -> probe.sendRequest(
+                                getLeader().getEndpoint(),
+                                "POST",
+                                "/v1/nodes/" + node + "/admission",
+                                HttpRequest.BodyPublishers.noBody())
+                        .filter(response -> response.body().contains("is readmitted"))
+                        .isPresent());
+    }
+
     /** Starts a coordinator that is no voter, and adds it. */
     public void addCoordinator(NodeProcess node) throws Exception {
         node.startProcess();
