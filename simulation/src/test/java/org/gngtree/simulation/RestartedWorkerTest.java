@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,24 @@ class RestartedWorkerTest {
             scenario.requireAnswers();
 
             assertThat(holders).noneMatch(this::isReady);
+        });
+    }
+
+    @Test
+    void startingWorkersKeepTheirSearchesIfTheyAreMany() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            List<SimulatedNode> workers = scripted.cluster.listNodes(SimulatedNode::isWorker);
+            AtomicInteger searchCount = scenario.countSearches(workers.getFirst());
+            Runnable pointQueries = () -> IntStream.range(0, 50)
+                    .forEach(id -> scenario.requireAnswer(
+                            workers.getFirst(), QueryRequest.createRadius(scripted.dataset.getRow(id), 0)));
+            pointQueries.run();
+            int usualCount = searchCount.getAndSet(0);
+            restartSlowly(workers.subList(1, workers.size()));
+
+            pointQueries.run();
+
+            assertThat(searchCount).hasValue(usualCount);
         });
     }
 

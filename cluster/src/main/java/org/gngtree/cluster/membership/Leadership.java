@@ -172,7 +172,7 @@ public final class Leadership {
                 transferId,
                 timedOutNodes,
                 speedTracker.addReport(request.speedReport(), getCatalog(), timedOutNodes),
-                speedTracker.listStartingNodes(timedOutNodes),
+                speedTracker.listStartingNodes(getCatalog(), timedOutNodes),
                 failureDetector.getLowSpaceNodes(),
                 heartbeat != null && isCoordinator(heartbeat.node())
                         ? failureDetector.measureSilences(

@@ -46,10 +46,15 @@ public final class SpeedTracker {
         return slowNodes;
     }
 
-    synchronized Set<String> listStartingNodes(Set<String> timedOutNodes) {
+    /** Returns none while over a third of the workers start, because their searches would overload the others. */
+    synchronized Set<String> listStartingNodes(Catalog catalog, Set<String> timedOutNodes) {
         Set<String> liveNodes = new TreeSet<>(startingNodes);
         liveNodes.removeAll(timedOutNodes);
-        return liveNodes;
+        return liveNodes.isEmpty()
+                        || liveNodes.size()
+                                <= Math.ceilDiv(catalog.listAcceptingWorkers().size(), Catalog.MAX_REPLICA_COUNT)
+                ? liveNodes
+                : Set.of();
     }
 
     /** Names the worker for which most nodes have recently waited, if any. */

@@ -42,12 +42,17 @@ public final class QueryWarmUp {
     /** A whole query also loads the other workers, so most searches are local. */
     private static final int LOCAL_SEARCHES_PER_QUERY = 8;
 
+    /** So many searches of clients warm up the code too, and further ones of this class would only delay them. */
+    private static final int MAX_CLIENT_SEARCH_COUNT = 300;
+
     private final NodeContext node;
     private final QueryApi api;
     private final SplittableRandom random;
 
     /** The catalog of the current call. */
     private Catalog catalog;
+
+    private long ownSearchCount;
 
     public QueryWarmUp(NodeContext node, QueryApi api) {
         this.node = node;
@@ -56,8 +61,11 @@ public final class QueryWarmUp {
         this.random = new SplittableRandom(node.scheduler().getRandomLong());
     }
 
-    /** Searches shards of this worker through its own transport, as both steps of a query do, and sometimes answers a whole query. Returns false if there is no version to warm up on. */
+    /** Searches shards of this worker through its own transport, as both steps of a query do, and sometimes answers a whole query. Returns false if there is no version to warm up on, or other searches suffice. */
     public boolean tryRunSearches() {
+        if (node.searchScheduler().getJobCount() - ownSearchCount > MAX_CLIENT_SEARCH_COUNT) {
+            return false;
+        }
         Optional<Build> build = findLargestBuild();
         build.ifPresent(this::searchLocalShards);
         return build.isPresent();
@@ -90,6 +98,7 @@ public final class QueryWarmUp {
     }
 
     private @Nullable Hits searchShards(Build build, Query query, double bound, int maxShardCount) {
+        ownSearchCount++;
         int[] localShards = listLocalShards(build);
         BitSet shards = new BitSet();
         random.ints(maxShardCount, 0, localShards.length).forEach(index -> shards.set(localShards[index]));

@@ -37,6 +37,7 @@ public final class SearchScheduler {
     private final Scheduler scheduler;
     private final RunQueue cheapQueue;
     private final RunQueue expensiveQueue;
+    private final AtomicLong jobCount = new AtomicLong();
 
     public SearchScheduler(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -55,7 +56,13 @@ public final class SearchScheduler {
         if (isLikelyExpensive) {
             expensiveQueue.checkBacklog(maxBacklog);
         }
+        jobCount.incrementAndGet();
         return new Job(maxBacklog, isLikelyExpensive);
+    }
+
+    /** Returns the number of jobs that have been admitted. */
+    public long getJobCount() {
+        return jobCount.get();
     }
 
     /** The work of one request, which may run on several threads at once. */
