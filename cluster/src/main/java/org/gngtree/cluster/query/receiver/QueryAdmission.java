@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * where they use no processor, until the backlog has proved to be permanent. See journal/K19-worker-loss-under-load.md.
  *
  * <p>The queue is served in arrival order until a client disconnects. The oldest request is then the closest to its client's timeout, and
- * would be cancelled during its search, so the newest one is served first. See journal/K257-retry-storm.md.
+ * would be cancelled during its search, so the newest one is served first. After many disconnects, no further request of the backlog is queued.
+ * See journal/K257-retry-storm.md.
  */
 final class QueryAdmission {
     /** The lowest limit in a small cluster, because a node that receives few requests also completes few. */
@@ -70,6 +71,9 @@ final class QueryAdmission {
 
     /** Until when the newest request is served first. */
     private long newestFirstEndNanoTime;
+
+    /** The requests that were cancelled since {@link #backlogStartNanoTime}. */
+    private long cancellationCount;
 
     /** Creates an admission in which no request waits once {@code maxRequestCount} run or wait. */
     QueryAdmission(Scheduler scheduler, IntSupplier nodeCounter, int maxRequestCount) {
@@ -121,6 +125,7 @@ final class QueryAdmission {
         // While many clients retry, a new burst would admit all of them at once.
         if (runningCount <= limit / 2 && refusalCount < computeMinLimit()) {
             backlogStartNanoTime = nanoTime;
+            cancellationCount = 0;
         }
         long backlogNanos = nanoTime - backlogStartNanoTime;
         if (backlogNanos <= MAX_BACKLOG_DURATION.toNanos() || isWithinLimit(limit, isKnn)) {
@@ -129,6 +134,7 @@ final class QueryAdmission {
         }
         long expectedWaitNanos = (waiters.size() + 1) * TARGET_LATENCY.toNanos() / limit;
         if (backlogNanos > MAX_QUEUEING_DURATION.toNanos()
+                || cancellationCount >= computeMinLimit()
                 || expectedWaitNanos > maxWait.toNanos()
                 || runningCount + waiters.size() >= maxRequestCount) {
             throw recordRefusal();
@@ -139,6 +145,7 @@ final class QueryAdmission {
     }
 
     private synchronized void recordCancellation() {
+        cancellationCount++;
         newestFirstEndNanoTime = scheduler.getNanoTime() + MAX_BACKLOG_DURATION.toNanos();
     }
 

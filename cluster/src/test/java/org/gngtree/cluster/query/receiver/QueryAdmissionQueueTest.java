@@ -76,6 +76,17 @@ class QueryAdmissionQueueTest {
     }
 
     @Test
+    void backlogWithManyCancellationsQueuesNoRequest() {
+        for (int index = 0; index < MIN_REQUEST_LIMIT; index++) {
+            Request request = startQueuedRangeQuery();
+            request.deadline.cancelRequest();
+            request.refusal.join();
+        }
+
+        assertThat(startRangeQuery(MAX_WAIT).refusal).isCompletedWithValue(ErrorCode.OVERLOADED);
+    }
+
+    @Test
     void fullQueueRefusesAtOnceButAdmitsKnnQueries() {
         for (int index = 0; index < QUEUE_LENGTH; index++) {
             startQueuedRangeQuery();
