@@ -80,7 +80,11 @@ final class WorkerWarmUp {
             }
         });
         QueryWarmUp.warmUpEncoding();
-        tasks.awaitDone(end, MAX_LISTEN_DELAY);
+        long startNanoTime = scheduler.getNanoTime();
+        // When many workers start together, clients have no faster node, and a slow answer is better than none.
+        while (!end.isDone() && !node.isSearchedByPeers() && !tasks.hasElapsed(startNanoTime, MAX_LISTEN_DELAY)) {
+            tasks.sleep(RETRY_DELAY);
+        }
     }
 
     /** Runs the code of searches and builds on synthetic rows, at the priority of builds. */
