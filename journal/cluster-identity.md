@@ -61,5 +61,7 @@ within `--force-recovery`. The command now marks the log as damaged until its en
 
 - A recovery takes two more commands. Restarted coordinators wait for a member whose recovery was abandoned as for any voter that is down; in 0.4.0 it answered their polls.
 - A disk copy from before the adoption belongs to the former cluster, and needs the command again. Locally it equals a node that the operator has left out.
+- `adopt` vouches for a sole voter. Run against an old copy of that voter's disk while the other coordinators are down, it lets the copy lead, and only the workers' markers stop it.
+- The code hardly shrank: in `raft` and `membership`, adoption and restore take nearly as many lines as the inference that they replace (about 700). The gain is that the remaining rules are decidable.
 - A worker that adopts late can have seen ids that the new cluster has issued meanwhile. The floor rises only then.
 - Copied directories that run with the original configuration and without a recovery are still the original cluster. The address rules of K143 stay for them.

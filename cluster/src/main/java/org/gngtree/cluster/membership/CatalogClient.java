@@ -28,6 +28,7 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.SharedAction;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.speed.NodeSpeeds;
 import org.jspecify.annotations.Nullable;
 
 /** This node's connection to the leader, through which it commits commands and updates its {@link CatalogReplica}. */
@@ -356,7 +357,7 @@ public final class CatalogClient {
         LeaderMethods.SyncRequest request = new LeaderMethods.SyncRequest(
                 requested.revision(), requested.historyHash(), linearizable, heartbeat, speeds.takeReport(nodeName));
         LeaderMethods.SyncReply reply = requestUpdate(request);
-        speeds.applyReply(reply);
+        speeds.applyReply(reply.slowNodes(), reply.startingNodes());
         timedOutNodes = reply.timedOutNodes();
         lowSpaceNodes = reply.lowSpaceNodes();
         silenceNanos = Objects.requireNonNullElse(reply.silenceNanos(), silenceNanos);

@@ -13,6 +13,7 @@ import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.speed.SpeedReport;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the leader serves. Any other coordinator refuses them as unavailable. */

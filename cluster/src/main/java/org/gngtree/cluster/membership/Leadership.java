@@ -33,6 +33,7 @@ import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.SharedAction;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.speed.SpeedTracker;
 
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
@@ -72,7 +73,7 @@ public final class Leadership {
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
         failureDetector.inheritSilences(node.catalogClient().getSilenceNanos());
-        this.speedTracker = new SpeedTracker(node);
+        this.speedTracker = new SpeedTracker(node.scheduler(), node.peers());
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
     }

@@ -15,9 +15,11 @@ import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.speed.NodeCaller;
+import org.gngtree.cluster.speed.NodeSpeeds;
 
 /** Calls other nodes by name, and tracks which of them are probably down. Suspicion affects speed, never results. */
-public final class Peers {
+public final class Peers implements NodeCaller {
     /** With two heartbeat intervals added, longer than the leader needs to notice and report an unresponsive node. */
     private static final Duration SUSPICION_DURATION = Duration.ofSeconds(5);
 
@@ -35,6 +37,7 @@ public final class Peers {
     }
 
     /** Calls {@code method} on {@code node}. A long call fails once the leader keeps reporting the node as down. */
+    @Override
     public <Q, R> R callNode(String node, RpcMethod<Q, R> method, Q request) {
         Member member = catalogClient.getCatalog().members().get(node);
         if (member == null) {
@@ -54,6 +57,7 @@ public final class Peers {
     }
 
     /** Like {@link #callNode}, with the semantics of {@link Rpc#startCall}. */
+    @Override
     public <Q, R> CompletableFuture<R> startCall(String node, RpcMethod<Q, R> method, Q request) {
         Member member = catalogClient.getCatalog().members().get(node);
         if (member == null) {

@@ -22,7 +22,6 @@ import org.gngtree.cluster.membership.ClusterAdoption;
 import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.QuorumRead;
-import org.gngtree.cluster.membership.ThroughputProbe;
 import org.gngtree.cluster.migration.ShardConversions;
 import org.gngtree.cluster.migration.ShardConverter;
 import org.gngtree.cluster.monitor.QueryCounters;
@@ -50,6 +49,7 @@ import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.schedule.ClusterClock;
+import org.gngtree.cluster.speed.ThroughputProbe;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
@@ -139,7 +139,8 @@ public final class ClusterNode {
         new SearchService(node, store, shards, manifests, rows).registerHandlers();
         ManifestRebuilder.registerHandler(node, shards);
         ClusterClock.registerHandler(node);
-        new ThroughputProbe(node).registerHandlers(diskProbe::writeAndRead);
+        new ThroughputProbe(node.scheduler(), node.peers(), node.settings().transferBytes())
+                .registerHandlers(node.rpc(), diskProbe::writeAndRead);
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
         adoption = new ClusterAdoption(node, log);
         queryCounters = new QueryCounters(self.name());

@@ -3,8 +3,8 @@ package org.gngtree.cluster.node;
 import java.time.Duration;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.membership.NodeSpeeds;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.speed.NodeSpeeds;
 
 /** Keeps searches away from a restarted worker, and the worker not ready, until it can answer at full speed. See journal/K258-rolling-restart.md. */
 final class WorkerStartup {

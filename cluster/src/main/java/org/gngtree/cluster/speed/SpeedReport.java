@@ -1,4 +1,4 @@
-package org.gngtree.cluster.membership;
+package org.gngtree.cluster.speed;
 
 import java.util.Set;
 

@@ -1,4 +1,4 @@
-package org.gngtree.cluster.membership;
+package org.gngtree.cluster.speed;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,17 +17,19 @@ import org.slf4j.LoggerFactory;
 public final class SpeedTracker {
     private static final Logger LOG = LoggerFactory.getLogger(SpeedTracker.class);
 
-    private final NodeContext node;
+    private final Scheduler scheduler;
+    private final NodeCaller caller;
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private final Set<String> startingNodes = new TreeSet<>();
     private boolean isProbing;
 
-    SpeedTracker(NodeContext node) {
-        this.node = node;
+    public SpeedTracker(Scheduler scheduler, NodeCaller caller) {
+        this.scheduler = scheduler;
+        this.caller = caller;
     }
 
     /** Records {@code report}, starts a probe if one is due, and returns the slow nodes. */
-    synchronized Set<String> addReport(SpeedReport report, Catalog catalog, Set<String> timedOutNodes) {
+    public synchronized Set<String> addReport(SpeedReport report, Catalog catalog, Set<String> timedOutNodes) {
         // A poll can end a node's timeout before its first report arrives.
         startingNodes.addAll(timedOutNodes);
         if (report.isStarting()) {
@@ -35,7 +38,7 @@ public final class SpeedTracker {
             startingNodes.remove(report.sender());
         }
         startingNodes.retainAll(catalog.members().keySet());
-        long nanoTime = node.scheduler().getNanoTime();
+        long nanoTime = scheduler.getNanoTime();
         Set<String> slowNodes =
                 detector.addReport(report, nanoTime, catalog.members().size() - timedOutNodes.size());
         detector.removeNodes(
@@ -47,7 +50,7 @@ public final class SpeedTracker {
     }
 
     /** Returns none while over a third of the workers start, because their searches would overload the others. */
-    synchronized Set<String> listStartingNodes(Catalog catalog, Set<String> timedOutNodes) {
+    public synchronized Set<String> listStartingNodes(Catalog catalog, Set<String> timedOutNodes) {
         Set<String> liveNodes = new TreeSet<>(startingNodes);
         liveNodes.removeAll(timedOutNodes);
         return liveNodes.isEmpty()
@@ -71,13 +74,13 @@ public final class SpeedTracker {
             recordProbe(target, false);
             return;
         }
-        Collections.shuffle(workers, new Random(node.scheduler().getRandomLong()));
+        Collections.shuffle(workers, new Random(scheduler.getRandomLong()));
         var request = new ThroughputProbe.Request(target, workers.getLast(), detector.hasFailedProbe(target));
         isProbing = true;
-        node.scheduler().startThread(() -> {
+        scheduler.startThread(() -> {
             boolean isSlow = request.wasSlow();
             try {
-                isSlow = node.peers().callNode(workers.getFirst(), ThroughputProbe.COMPARE, request);
+                isSlow = caller.callNode(workers.getFirst(), ThroughputProbe.COMPARE, request);
             } catch (ApiException error) {
                 LOG.debug("Probing {} failed: {}", target, error.getMessage());
             } finally {
@@ -95,7 +98,7 @@ public final class SpeedTracker {
         } else if (!isSlow && detector.hasFailedProbe(target)) {
             LOG.info("{} no longer counts as slow", target);
         }
-        detector.recordProbe(target, isSlow, node.scheduler().getNanoTime());
+        detector.recordProbe(target, isSlow, scheduler.getNanoTime());
         isProbing = false;
     }
 }

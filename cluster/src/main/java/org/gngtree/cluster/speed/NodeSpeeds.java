@@ -1,4 +1,4 @@
-package org.gngtree.cluster.membership;
+package org.gngtree.cluster.speed;
 
 import java.util.Set;
 import java.util.TreeSet;
@@ -48,7 +48,7 @@ public final class NodeSpeeds implements StragglerMonitor {
         return startingNodes.contains(node);
     }
 
-    boolean hasStartingNodes() {
+    public boolean hasStartingNodes() {
         return !startingNodes.isEmpty();
     }
 
@@ -60,14 +60,14 @@ public final class NodeSpeeds implements StragglerMonitor {
         return localState == LocalState.STARTED;
     }
 
-    SpeedReport takeReport(String sender) {
+    public SpeedReport takeReport(String sender) {
         return new SpeedReport(
                 sender, localState == LocalState.STARTING, drainNames(overdueNodes), drainNames(stragglers));
     }
 
-    void applyReply(LeaderMethods.SyncReply reply) {
-        slowNodes = reply.slowNodes();
-        startingNodes = reply.startingNodes();
+    public void applyReply(Set<String> newSlowNodes, Set<String> newStartingNodes) {
+        slowNodes = newSlowNodes;
+        startingNodes = newStartingNodes;
     }
 
     private static Set<String> drainNames(Set<String> names) {

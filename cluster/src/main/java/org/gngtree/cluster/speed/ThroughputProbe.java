@@ -1,4 +1,4 @@
-package org.gngtree.cluster.membership;
+package org.gngtree.cluster.speed;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.TrafficMeter;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 
 /**
  * Compares the disk and the network of two workers, on a third one. Each receives one transfer, writes it, reads it and sends as many
@@ -35,39 +38,42 @@ public final class ThroughputProbe {
     /** A worker that is avoided is idle, so it is faster without having recovered. */
     private static final Thresholds RECOVERY = new Thresholds(3, Duration.ofMillis(250), Duration.ofMillis(250));
 
-    private final NodeContext node;
+    private final Scheduler scheduler;
+    private final Tasks tasks;
+    private final NodeCaller caller;
+    private final int transferBytes;
 
-    public ThroughputProbe(NodeContext node) {
-        this.node = node;
+    public ThroughputProbe(Scheduler scheduler, NodeCaller caller, int transferBytes) {
+        this.scheduler = scheduler;
+        this.tasks = new Tasks(scheduler);
+        this.caller = caller;
+        this.transferBytes = transferBytes;
     }
 
     /** {@code diskRoundTrip} writes its argument to the disk and reads it again, without the page cache. */
-    public void registerHandlers(Consumer<ByteBuffer> diskRoundTrip) {
-        TrafficMeter meter = node.rpc().getTrafficMeter();
-        node.rpc().registerHandler(COMPARE, this::isTargetSlow);
-        node.rpc()
-                .registerAsyncHandler(
-                        COUNT_BYTES,
-                        _ -> CompletableFuture.completedFuture(meter.getSentBytes() + meter.getReceivedBytes()));
-        node.rpc().registerHandler(TRANSFER, payload -> {
-            long startNanoTime = node.scheduler().getNanoTime();
+    public void registerHandlers(Rpc rpc, Consumer<ByteBuffer> diskRoundTrip) {
+        TrafficMeter meter = rpc.getTrafficMeter();
+        rpc.registerHandler(COMPARE, this::isTargetSlow);
+        rpc.registerAsyncHandler(
+                COUNT_BYTES, _ -> CompletableFuture.completedFuture(meter.getSentBytes() + meter.getReceivedBytes()));
+        rpc.registerHandler(TRANSFER, payload -> {
+            long startNanoTime = scheduler.getNanoTime();
             diskRoundTrip.accept(payload);
-            long diskNanos = node.tasks().getElapsed(startNanoTime).toNanos();
+            long diskNanos = tasks.getElapsed(startNanoTime).toNanos();
             return createPayload().putLong(diskNanos);
         });
     }
 
     private boolean isTargetSlow(Request request) {
         Thresholds thresholds = request.wasSlow ? RECOVERY : DETECTION;
-        long startNanoTime = node.scheduler().getNanoTime();
-        CompletableFuture<Long> startBytes = node.peers().startCall(request.target, COUNT_BYTES, true);
-        CompletableFuture<ByteBuffer> transfer = node.peers().startCall(request.target, TRANSFER, createPayload());
-        long referenceDiskNanos = node.peers()
-                .callNode(request.reference, TRANSFER, createPayload())
-                .getLong();
-        Duration slowDuration = node.tasks().getElapsed(startNanoTime).multipliedBy(thresholds.factor);
+        long startNanoTime = scheduler.getNanoTime();
+        CompletableFuture<Long> startBytes = caller.startCall(request.target, COUNT_BYTES, true);
+        CompletableFuture<ByteBuffer> transfer = caller.startCall(request.target, TRANSFER, createPayload());
+        long referenceDiskNanos =
+                caller.callNode(request.reference, TRANSFER, createPayload()).getLong();
+        Duration slowDuration = tasks.getElapsed(startNanoTime).multipliedBy(thresholds.factor);
         Duration timeout = Collections.max(List.of(slowDuration, thresholds.minDuration));
-        if (node.tasks().awaitDone(transfer, timeout.minus(node.tasks().getElapsed(startNanoTime)))) {
+        if (tasks.awaitDone(transfer, timeout.minus(tasks.getElapsed(startNanoTime)))) {
             // Busy processors and links lengthen both round trips, which hides a slow disk.
             return !transfer.isCompletedExceptionally()
                     && transfer.join().getLong()
@@ -75,21 +81,20 @@ public final class ThroughputProbe {
         }
         // A healthy worker with many callers delays the probe too, but transfers their bytes meanwhile.
         long otherBytes = countBytesSince(request.target, startBytes);
-        return otherBytes / (2.0 * node.settings().transferBytes()) * slowDuration.toNanos() < timeout.toNanos();
+        return otherBytes / (2.0 * transferBytes) * slowDuration.toNanos() < timeout.toNanos();
     }
 
     /** Returns 0 if {@code target} does not reply. */
     private long countBytesSince(String target, CompletableFuture<Long> startBytes) {
-        CompletableFuture<Long> difference = node.peers()
-                .startCall(target, COUNT_BYTES, true)
+        CompletableFuture<Long> difference = caller.startCall(target, COUNT_BYTES, true)
                 .thenCombine(startBytes, (endCount, startCount) -> endCount - startCount)
                 .exceptionally(_ -> 0L);
-        node.tasks().awaitDone(difference, COUNT_BYTES.timeout());
+        tasks.awaitDone(difference, COUNT_BYTES.timeout());
         return difference.getNow(0L);
     }
 
     private ByteBuffer createPayload() {
-        return Codec.allocateBulk(node.settings().transferBytes());
+        return Codec.allocateBulk(transferBytes);
     }
 
     /** A target is slow if its round trip or its disk takes {@code factor} times as long as that of the reference, and exceeds the minimum. */

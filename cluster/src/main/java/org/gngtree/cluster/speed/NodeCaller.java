@@ -1,0 +1,11 @@
+package org.gngtree.cluster.speed;
+
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.cluster.rpc.RpcMethod;
+
+/** Calls the members of the cluster by name. */
+public interface NodeCaller {
+    <Q, R> R callNode(String node, RpcMethod<Q, R> method, Q request);
+
+    <Q, R> CompletableFuture<R> startCall(String node, RpcMethod<Q, R> method, Q request);
+}
