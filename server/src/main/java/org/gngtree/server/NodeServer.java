@@ -1,6 +1,8 @@
 package org.gngtree.server;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -96,7 +98,10 @@ public final class NodeServer {
     public static RecoveryResult restoreBackup(
             Path configurationDirectory, String nodeName, Path dataDirectory, Path backupFile) throws IOException {
         var server = new NodeServer(configurationDirectory, nodeName);
-        CatalogBackup backup = CatalogBackup.readFile(backupFile);
+        CatalogBackup backup;
+        try (InputStream input = Files.newInputStream(backupFile)) {
+            backup = CatalogBackup.decodeBackup(input, backupFile.toString());
+        }
         DataDirectory.checkFileOwner(dataDirectory);
         try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
             return LogRecovery.restoreSnapshot(

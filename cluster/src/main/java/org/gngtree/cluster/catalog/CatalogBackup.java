@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.gngtree.core.data.CorruptDataException;
@@ -28,15 +26,12 @@ public record CatalogBackup(byte[] snapshot, long epoch) {
                 .array();
     }
 
-    /** Throws unless {@code file} is an intact backup that this release can decode. */
-    public static CatalogBackup readFile(Path file) throws IOException {
-        byte[] bytes;
-        try (InputStream input = Files.newInputStream(file)) {
-            if (!Arrays.equals(input.readNBytes(MAGIC.length), MAGIC)) {
-                throw new CorruptDataException(file + " is not a file that 'gngtree backup' has written");
-            }
-            bytes = input.readAllBytes();
+    /** Throws unless {@code input}, the content of {@code file}, is an intact backup that this release can decode. */
+    public static CatalogBackup decodeBackup(InputStream input, String file) throws IOException {
+        if (!Arrays.equals(input.readNBytes(MAGIC.length), MAGIC)) {
+            throw new CorruptDataException(file + " is not a file that 'gngtree backup' has written");
         }
+        byte[] bytes = input.readAllBytes();
         byte[] snapshot = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
         if (snapshot.length == 0 || ByteBuffer.wrap(bytes).getInt(snapshot.length) != computeChecksum(snapshot)) {
             throw new CorruptDataException("the backup " + file + " is corrupt or truncated");
