@@ -131,18 +131,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     @Override
     public CompletableFuture<StoredLog> readStoredLog() {
         // The starter repairs the files, and marks them as damaged if they lack entries that this member has applied.
-        if (memberStarter == null || stopped.get()) {
-            return createNotRunningFailure();
-        }
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return StoredLogReader.readLog(StorageLayout.fromOptions(options));
-                    } catch (IOException exception) {
-                        throw new CompletionException(exception);
-                    }
-                },
-                RatisMember.BACKGROUND);
+        return callStarter(_ -> StoredLogReader.readLog(StorageLayout.fromOptions(options)));
     }
 
     /** Stops the member and waits until it has released its port and its files. */
