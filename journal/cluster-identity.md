@@ -57,6 +57,14 @@ One yielding rule remains, because it needs no recovery: an old copy of a sole v
 id, and the two form a new group. An empty log of a recovered cluster therefore counts as damaged. A second trace of 10 steps had a log with the new id but the former voters, as after a crash
 within `--force-recovery`. The command now marks the log as damaged until its entry is written.
 
+Only the model's default bounds were explored with these rules. A run of three large bounds with recoveries was stopped unfinished.
+
+## Measurements
+
+Each of the releases 0.1.0 to 0.4.0 ran three coordinators and three workers through two forced recoveries, of which a coordinator and a worker missed the second.
+After the upgrade, each opened as one cluster, with `node add` for that coordinator. A restore then took 21-23 s from `--restore` to three voters, including the
+8 s in which the workers search for their former leader. That is one run per release, on loopback on a shared, busy machine. No adoption of more than seven nodes was run.
+
 ## Costs and limits
 
 - A recovery takes two more commands. Restarted coordinators wait for a member whose recovery was abandoned as for any voter that is down; in 0.4.0 it answered their polls.
