@@ -25,6 +25,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [rebuild-under-load](rebuild-under-load.md) | A reservation for builds, later hedges, and fewer transfers in flight |
 | | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
 | | [id-gaps](id-gaps.md) | Runs of ids in chunk files, their repair, and a payload per row |
+| | [attribute-storage](attribute-storage.md) | Labels and attributes in one column file, and their cost in an import |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
