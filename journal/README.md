@@ -80,4 +80,6 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [seed-dependent-tests](seed-dependent-tests.md) | Scripted tests that failed on other seeds |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
 | | [standard-load](standard-load.md) | Sizing range queries and checking answers at full size |
+| | [nights-benchmark](nights-benchmark.md) | Appending rows between rebuilds, and counting bytes in the kernel |
+| | [ci-duration](ci-duration.md) | Running the checks side by side |
 | | [library-review](library-review.md) | The code against its libraries and file formats |

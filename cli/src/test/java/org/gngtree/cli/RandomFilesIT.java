@@ -175,7 +175,7 @@ class RandomFilesIT {
     /** The checks of rounding and of identifiers would refuse some of the random integers. */
     private static Object[] createImportCommand(RandomFile file, String endpoint, Object... arguments) {
         List<Object> command = new ArrayList<>(List.of("dataset", "import", file.name, "--endpoint", endpoint));
-        command.addAll(List.of("--allow-rounding", "--allow-integer-columns"));
+        command.addAll(List.of("--allow-rounding", "--allow-integer-columns", "--allow-duplicates"));
         command.addAll(List.of(arguments));
         if (!file.vectorColumns.isEmpty()) {
             command.add("--vector-column=" + String.join(",", file.vectorColumns));
