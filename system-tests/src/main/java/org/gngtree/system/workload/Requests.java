@@ -35,8 +35,7 @@ public final class Requests {
     }
 
     public Request beginImport(RowBatch rows) {
-        // The workload loads one file repeatedly, so it allows duplicates.
-        JsonNode body = toJson(new ImportRequest(dimension, rows.rowCount(), null, null, true));
+        JsonNode body = toJson(new ImportRequest(dimension, rows.rowCount()));
         return new Request(OperationType.BEGIN_IMPORT, "POST", datasetPath + "/imports", null, createKey(), body, null);
     }
 
