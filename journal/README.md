@@ -25,6 +25,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [rebuild-under-load](rebuild-under-load.md) | A reservation for builds, later hedges, and fewer transfers in flight |
 | | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
 | | [id-gaps](id-gaps.md) | Runs of ids in chunk files, their repair, and a payload per row |
+| | [attribute-storage](attribute-storage.md) | Labels and attributes in one column file, and their cost in an import |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
@@ -62,7 +63,6 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [import-compatibility](import-compatibility.md) | Which files of release 0.3.0 stay refused |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
-| | [readers-execute-a-schema](readers-execute-a-schema.md) | Readers bind files to a schema instead of inferring one |
 | | [stored-schema](stored-schema.md) | One schema per dataset, which the catalog enforces |
 | | [identity-at-commit](identity-at-commit.md) | Skipping held files at the commit, instead of acknowledging imports |
 | | [file-identity](file-identity.md) | Content digests, remembered removals and stalled sources |
@@ -80,4 +80,6 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [seed-dependent-tests](seed-dependent-tests.md) | Scripted tests that failed on other seeds |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
 | | [standard-load](standard-load.md) | Sizing range queries and checking answers at full size |
+| | [nights-benchmark](nights-benchmark.md) | Appending rows between rebuilds, and counting bytes in the kernel |
+| | [ci-duration](ci-duration.md) | Running the checks side by side |
 | | [library-review](library-review.md) | The code against its libraries and file formats |

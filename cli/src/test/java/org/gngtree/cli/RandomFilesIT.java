@@ -24,7 +24,6 @@ import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.VectorFile;
-import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.LocalFile;
 import org.jspecify.annotations.Nullable;
@@ -101,15 +100,9 @@ class RandomFilesIT {
     @Test
     void readersReturnWhatTheWritersReadBack() {
         checkFiles(files, file -> {
-            ReadOptions options = ReadOptions.DEFAULT.toBuilder()
-                    .setVectorColumns(file.vectorColumns)
-                    .setLabelColumn(file.labelColumn)
-                    .setAllowsRounding(true)
-                    .setAllowsIntegerColumns(true)
-                    .build();
-            VectorFile input = VectorFiles.inspectFiles(
-                            List.of(LocalFile.describeFile(shared.resolve(file.name))), options)
-                    .getFirst();
+            ReadOptions options = new ReadOptions(
+                    file.vectorColumns, List.of(), file.labelColumn, null, null, null, null, true, true, List.of());
+            VectorFile input = VectorFile.inspectFile(LocalFile.describeFile(shared.resolve(file.name)), options);
             assertThat(input.rowCount()).isEqualTo(file.rowCount);
             assertThat(input.dimension()).isEqualTo(file.dimension);
 
@@ -182,7 +175,7 @@ class RandomFilesIT {
     /** The checks of rounding and of identifiers would refuse some of the random integers. */
     private static Object[] createImportCommand(RandomFile file, String endpoint, Object... arguments) {
         List<Object> command = new ArrayList<>(List.of("dataset", "import", file.name, "--endpoint", endpoint));
-        command.addAll(List.of("--allow-rounding", "--allow-integer-columns"));
+        command.addAll(List.of("--allow-rounding", "--allow-integer-columns", "--allow-duplicates"));
         command.addAll(List.of(arguments));
         if (!file.vectorColumns.isEmpty()) {
             command.add("--vector-column=" + String.join(",", file.vectorColumns));

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A loopback HTTP server that answers liveness probes by itself, and records and delegates all other requests. */
 final class FakeNode implements AutoCloseable {
+    /** On 127.0.0.1, a concurrent test can take the port of a closed node. Only Linux has other loopback addresses. */
+    private static final String HOST = System.getProperty("os.name").equals("Linux") ? "127.0.7.1" : "127.0.0.1";
+
     private final HttpServer server;
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
@@ -56,14 +59,14 @@ final class FakeNode implements AutoCloseable {
 
     FakeNode(Handler handler) throws IOException {
         this.handler = handler;
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getByName(HOST), 0), 0);
         server.setExecutor(executor);
         server.createContext("/", this::handleExchange);
         server.start();
     }
 
     String getEndpoint() {
-        return "http://127.0.0.1:" + server.getAddress().getPort();
+        return "http://" + HOST + ":" + server.getAddress().getPort();
     }
 
     List<Request> getRequests() {

@@ -18,9 +18,7 @@ final class ColumnOptionCheck {
             throw createError(inputs, "--vector-column", options.vectorColumns().getFirst());
         }
         for (String name : options.ignoredColumns()) {
-            if (options.schema() == null) {
-                checkIgnoredName(inputs, name);
-            }
+            checkIgnoredName(inputs, name);
         }
     }
 
@@ -41,10 +39,10 @@ final class ColumnOptionCheck {
         List<String> numbers = IntStream.range(firstNumber, firstNumber + columns.size())
                 .mapToObj(String::valueOf)
                 .toList();
-        return !columns.equals(numbers) && columns.containsAll(numbers);
+        return ColumnOrder.compareNames(columns, numbers) == ColumnOrder.PERMUTED;
     }
 
-    static boolean isPlainMatrix(InputFile input) {
+    private static boolean isPlainMatrix(InputFile input) {
         return VectorFormat.findFormat(input.getLocation())
                 .filter(VectorFormat::isPlainMatrix)
                 .isPresent();

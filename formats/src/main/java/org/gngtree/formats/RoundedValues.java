@@ -9,7 +9,9 @@ final class RoundedValues {
     /** NaN marks a free slot. */
     private final double[] slots;
 
-    /** {@code slotCount} must be a power of two, and exceed the number of values. */
+    private int valueCount;
+
+    /** {@code slotCount} must be a power of two, and at least 2. */
     RoundedValues(int slotCount) {
         slots = new double[slotCount];
         clearValues();
@@ -17,6 +19,16 @@ final class RoundedValues {
 
     void clearValues() {
         Arrays.fill(slots, Double.NaN);
+        valueCount = 0;
+    }
+
+    int getSlotCount() {
+        return slots.length;
+    }
+
+    /** A full table, in which half of the slots are used, ignores new values. */
+    boolean isFull() {
+        return valueCount == slots.length / 2;
     }
 
     /** Returns the first value that has the same float32 as {@code value}. */
@@ -28,7 +40,16 @@ final class RoundedValues {
                 return slots[slot];
             }
         }
-        slots[slot] = value;
+        if (!isFull()) {
+            slots[slot] = value;
+            valueCount++;
+        }
         return value;
+    }
+
+    RoundedValues copyToDoubledTable() {
+        RoundedValues copy = new RoundedValues(2 * slots.length);
+        Arrays.stream(slots).filter(value -> !Double.isNaN(value)).forEach(copy::internValue);
+        return copy;
     }
 }

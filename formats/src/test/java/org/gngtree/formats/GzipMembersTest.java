@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.GZIPOutputStream;
 import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,7 +52,7 @@ class GzipMembersTest {
 
     @Test
     void readsAllMembers() throws IOException {
-        assertThat(SampleRows.readValues(file, SampleRows.INTEGER_OPTIONS)).containsExactly(0.5f, 1.5f, 2.5f, 3.5f);
+        assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT)).containsExactly(0.5f, 1.5f, 2.5f, 3.5f);
     }
 
     @Test
@@ -70,7 +71,7 @@ class GzipMembersTest {
 
     private void assertRefusal(byte[] contents) throws IOException {
         Files.write(file, contents);
-        assertThatThrownBy(() -> SampleRows.readValues(file, SampleRows.INTEGER_OPTIONS))
+        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT))
                 .isInstanceOf(InvalidVectorFileException.class)
                 .hasMessageContainingAll(name, "truncated, damaged");
     }

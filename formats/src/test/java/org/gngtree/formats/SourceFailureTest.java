@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.gngtree.formats.storage.SourceException;
@@ -37,14 +38,14 @@ class SourceFailureTest {
         while (values == null) {
             try {
                 values = SampleRows.readValues(
-                        VectorFiles.open(List.of(limitReads(file, failureCount)), SampleRows.INTEGER_OPTIONS));
+                        VectorFiles.open(List.of(limitReads(file, failureCount)), ReadOptions.DEFAULT));
             } catch (SourceException expected) {
                 failureCount++;
             }
         }
 
         assertThat(failureCount).isPositive();
-        assertThat(values).isEqualTo(SampleRows.readValues(SampleRows.getResource(name), SampleRows.INTEGER_OPTIONS));
+        assertThat(values).isEqualTo(SampleRows.readValues(SampleRows.getResource(name), ReadOptions.DEFAULT));
     }
 
     @ParameterizedTest
@@ -61,7 +62,7 @@ class SourceFailureTest {
             destination.limit(destination.position() + 1);
         });
 
-        assertThatThrownBy(() -> VectorFiles.open(List.of(input), SampleRows.INTEGER_OPTIONS))
+        assertThatThrownBy(() -> VectorFiles.open(List.of(input), ReadOptions.DEFAULT))
                 .isInstanceOf(SourceException.class);
     }
 

@@ -175,14 +175,7 @@ final class FileSelection {
         try {
             knownFiles
                     .findByRows(
-                            VectorFiles.open(
-                                            List.of(input),
-                                            settings.readOptions().toBuilder()
-                                                    .setAllowsIntegerColumns(true)
-                                                    .setAllowsRounding(true)
-                                                    .build())
-                                    .getFiles()
-                                    .getFirst(),
+                            VectorFile.inspectFile(input, settings.readOptions()),
                             known -> !KnownFiles.hasContentFingerprint(known))
                     .filter(KnownFiles.RowMatch::isCopy)
                     .ifPresent(match -> originals.put(input, match.known()));
@@ -287,11 +280,6 @@ final class FileSelection {
                 .map(inspectedFiles::get)
                 .filter(Objects::nonNull)
                 .forEach(selectedFiles::add);
-        if (selectedFiles.stream().map(VectorFile::getSchema).distinct().count() > 1) {
-            // Separate inspections have proposed different schemas, but an import has one.
-            selectedFiles.clear();
-            selectedFiles.addAll(VectorFiles.inspectFiles(selectedInputs, options, List.copyOf(originals.keySet())));
-        }
     }
 
     /** Refuses an input that is no copy, although a file that stays in the dataset has its bytes or its vectors. */

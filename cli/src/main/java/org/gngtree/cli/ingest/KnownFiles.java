@@ -69,11 +69,14 @@ final class KnownFiles {
 
     /** Like {@link #findByRows}, but reads the columns of {@code file} as a first import would. */
     Optional<RowMatch> findInOwnColumnOrder(VectorFile file, Predicate<FileIdentity> condition) throws IOException {
-        if (file.options().listStoredNames().isEmpty()
+        if (file.options().columnOrder().isEmpty()
                 || streamCandidates(file.rowCount()).noneMatch(condition)) {
             return Optional.empty();
         }
-        return findByRows(file.bindInFileOrder(), condition);
+        return findByRows(
+                new VectorFile(
+                        file.input(), file.options().withFileOrder(), file.dimension(), file.rowCount(), List.of()),
+                condition);
     }
 
     private Stream<FileIdentity> streamCandidates(long rowCount) {

@@ -58,7 +58,7 @@ final class OverlapCheck implements AutoCloseable {
         newRows.addFiles(files, rowCounter, false);
         compareStoredRows(heldFiles);
         copyCheck.checkFiles();
-        if (files.size() > 1 && files.getFirst().getSchema().labelColumn() == null) {
+        if (files.size() > 1 && files.getFirst().options().labelColumn() == null) {
             new CommandRows(newRows).checkFiles();
         } else if (files.size() > 1) {
             try (NewRows labelledRows = new NewRows()) {
@@ -146,8 +146,7 @@ final class OverlapCheck implements AutoCloseable {
     }
 
     private IOException createError(VectorFile file, FileIdentity known, String relation) {
-        return FileConflictException.createOverlap(
-                file.input(), settings.dataset(), known.id(), known.name(), relation);
+        return new FileConflictException(file.input(), settings.dataset(), known.id(), known.name(), relation);
     }
 
     @Override

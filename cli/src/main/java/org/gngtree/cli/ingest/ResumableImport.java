@@ -154,7 +154,12 @@ final class ResumableImport {
     }
 
     private ImportRequest createRequest(Map<String, String> fingerprintsByName) {
-        DatasetSchema schema = files.getSchema();
+        DatasetSchema schema = new DatasetSchema(
+                files.getDimension(),
+                files.getColumnNames(),
+                settings.readOptions().labelColumn(),
+                List.of(),
+                Boolean.TRUE.equals(settings.readOptions().normalizes()));
         return new ImportRequest(
                         files.getDimension(),
                         files.getRowCount(),

@@ -30,7 +30,7 @@ final class MonitoringRoutes {
         if (!api.getNodeStatus().ready()) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
-                    "this node is not registered, has no read lease, or is still preparing its indexes");
+                    "this node is not registered in the catalog, has no read lease, or is still preparing its indexes");
         }
         return "ready\n".getBytes(StandardCharsets.UTF_8);
     }

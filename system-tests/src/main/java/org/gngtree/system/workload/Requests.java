@@ -35,7 +35,8 @@ public final class Requests {
     }
 
     public Request beginImport(RowBatch rows) {
-        JsonNode body = toJson(new ImportRequest(dimension, rows.rowCount()));
+        // The workload loads one file repeatedly, so it allows duplicates.
+        JsonNode body = toJson(new ImportRequest(dimension, rows.rowCount(), null, null, true));
         return new Request(OperationType.BEGIN_IMPORT, "POST", datasetPath + "/imports", null, createKey(), body, null);
     }
 

@@ -1,0 +1,19 @@
+# Running the checks side by side
+
+**Problem.** `.ci/run` took 18 minutes on 32 cores, in three serial stages, and a failure printed no node log.
+
+One run of 0.4.0 beside other work took 960 s: 80 s to build and lint, 328 s for the modules (`cli` 328, `simulation` 296, `cluster` 228), and 545 s for the process tests.
+It used 178 CPU minutes without the detached nodes, which is 334 s of 32 cores.
+
+| Change | Reason |
+|---|---|
+| The process tests start right after the build, with `SingleFaultIT` first | They are the longest job, and that class ended last. Their limits and their number of clusters are unchanged |
+| The linters run on a copy of the sources | Error Prone runs inside the compiler, and delayed every test |
+| Three forks for the simulation | Its classes ran in one JVM |
+| Deterministic jobs have a lower priority | They have no real-time limits |
+| The command's tests get disjoint ports | A probe cannot see a starting or stopped cluster |
+
+**What failed.** With one pool of job slots and priority 19, the deterministic jobs held their slots without progress on a busy machine. They now have their own slots and priority 10.
+Beside other jobs, a Raft server took the ephemeral port of a closed fake node in the client's tests, so those use another loopback address.
+
+**Not built.** Reserved cores for the fault suite: it derives its number of clusters from them, and its 4,140 s of scenarios would take about 600 s on seven clusters.
