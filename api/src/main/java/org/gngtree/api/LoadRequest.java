@@ -2,13 +2,14 @@ package org.gngtree.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Files for the workers to read into an import. Each file is cut into chunks of the import's maximum row count, and
  * the chunks are numbered from 0 across the files. The read options are those of {@code gngtree dataset import}.
  *
- * @param columnOrder the order in which files with these columns are read; by default that of the dataset
+ * @param columnMap the files' name of a column, by its name in the schema
  */
 public record LoadRequest(
         @JsonProperty(required = true) List<SourceFile> files,
@@ -21,7 +22,9 @@ public record LoadRequest(
         @Nullable Boolean quotes,
         @Nullable Boolean normalize,
         @Nullable Boolean allowRounding,
-        @Nullable List<String> columnOrder) {
+        @Nullable Map<String, String> columnMap,
+        @Nullable String separator,
+        @Nullable Boolean unitsRow) {
 
     /** Uses the defaults of the other read options. */
     public LoadRequest(
@@ -32,7 +35,20 @@ public record LoadRequest(
             @Nullable Boolean header,
             @Nullable Boolean decimalComma,
             @Nullable S3Settings s3) {
-        this(files, vectorColumns, ignoredColumns, labelColumn, header, decimalComma, s3, null, null, null, null);
+        this(
+                files,
+                vectorColumns,
+                ignoredColumns,
+                labelColumn,
+                header,
+                decimalComma,
+                s3,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     /**

@@ -3,7 +3,9 @@ package org.gngtree.cli;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.gngtree.cli.console.Console;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
@@ -26,15 +28,16 @@ final class InputOptions {
             names = "--vector-column",
             split = ",",
             paramLabel = "NAME",
-            description = "The columns, JSON fields or HDF5 dataset that form the vector. Default: the only list"
-                    + " column, or else all columns.")
+            description = "The columns, JSON fields or HDF5 dataset that form the vector. Default: the dataset's or, at"
+                    + " first, the only list column or else all columns.")
     List<String> vectorColumns = new ArrayList<>();
 
     @Option(
             names = "--ignore-column",
             split = ",",
             paramLabel = "NAME",
-            description = "Columns that are not part of the vector.")
+            description =
+                    "Columns to omit from the default vector, or a label or attributes of the dataset that the files lack.")
     List<String> ignoredColumns = new ArrayList<>();
 
     @Option(
@@ -43,6 +46,31 @@ final class InputOptions {
             description = "The column with each row's label, which a cluster stores and returns in answers.")
     @Nullable
     String labelColumn;
+
+    @Option(
+            names = "--attribute-column",
+            split = ",",
+            paramLabel = "NAME[:TYPE]",
+            description =
+                    "Columns that a cluster stores with each row. TYPE is string, integer or date. Default: that of the first values.")
+    List<String> attributeColumns = new ArrayList<>();
+
+    @Option(
+            names = "--column-map",
+            split = ",",
+            paramLabel = "NAME=COLUMN",
+            description = "Read the files' COLUMN as the dataset's column NAME.")
+    Map<String, String> columnMap = new LinkedHashMap<>();
+
+    @Option(
+            names = "--separator",
+            paramLabel = "SEPARATOR",
+            description = "The field separator of CSV files: comma, semicolon, tab, bar or space. Default: detected.")
+    @Nullable
+    String separator;
+
+    @Option(names = "--units-row", description = "Skip one line without numbers below the header of a CSV file.")
+    boolean hasUnitsRow;
 
     @Option(
             names = "--header",
@@ -78,12 +106,12 @@ final class InputOptions {
 
     @Option(
             names = "--allow-rounding",
-            description = "Accept an axis whose distinct values become equal in float32, as timestamps do.")
+            description = "Accept values that float32 changes by 1 or more, or makes equal, such as timestamps.")
     boolean allowsRounding;
 
     @Option(
             names = "--allow-integer-columns",
-            description = "Accept as coordinates the columns whose integers resemble identifiers.")
+            description = "Include columns that hold only integers in the default vector.")
     boolean allowsIntegerColumns;
 
     @Option(
@@ -102,17 +130,21 @@ final class InputOptions {
     String s3Region;
 
     ReadOptions getReadOptions() {
-        return new ReadOptions(
-                vectorColumns,
-                ignoredColumns,
-                labelColumn,
-                hasHeader,
-                hasDecimalComma,
-                hasQuotes,
-                normalizes,
-                allowsRounding,
-                allowsIntegerColumns,
-                List.of());
+        return ReadOptions.DEFAULT.toBuilder()
+                .setVectorColumns(vectorColumns)
+                .setIgnoredColumns(ignoredColumns)
+                .setLabelColumn(labelColumn)
+                .setAttributeColumns(attributeColumns)
+                .setColumnMap(columnMap)
+                .setSeparator(separator)
+                .setHasHeader(hasHeader)
+                .setHasDecimalComma(hasDecimalComma)
+                .setHasQuotes(hasQuotes)
+                .setHasUnitsRow(hasUnitsRow)
+                .setNormalizes(normalizes)
+                .setAllowsRounding(allowsRounding)
+                .setAllowsIntegerColumns(allowsIntegerColumns)
+                .build();
     }
 
     @Nullable
@@ -136,7 +168,7 @@ final class InputOptions {
 
     VectorFiles openFiles(List<String> locations, Console console) throws IOException {
         VectorFiles files = VectorFiles.open(listFiles(locations, console), getReadOptions());
-        files.listOmissionMessages().forEach(console::printMessage);
+        files.listMessages().forEach(console::printMessage);
         return files;
     }
 }

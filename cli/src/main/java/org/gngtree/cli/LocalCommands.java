@@ -4,11 +4,10 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.ProgressRowSource;
 import org.gngtree.cli.query.LocalQueries;
@@ -17,7 +16,6 @@ import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.local.LocalBuildResult;
 import org.gngtree.core.local.LocalBuilder;
 import org.gngtree.core.local.LocalIndex;
-import org.gngtree.formats.AxisNames;
 import org.gngtree.formats.VectorFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,11 +31,8 @@ final class LocalCommands {
     private static final String THREADS_DESCRIPTION = "Default: one per processor.";
     private static final int MAX_THREAD_COUNT = 4096;
 
-    /** The names of the axes of an index, as a JSON array, if its input had any. */
+    /** The vector columns of an index, as a JSON array, if its input had any. */
     private static final String COLUMN_NAMES_FILE = "column-names.json";
-
-    /** The {@link AxisNames#aliases} of an index, as a JSON array of arrays, if its input had any. */
-    private static final String COLUMN_ALIASES_FILE = "column-aliases.json";
 
     private final Console console;
 
@@ -66,7 +61,10 @@ final class LocalCommands {
                 outputDirectory,
                 resolveThreadCount(threadCount),
                 Runtime.getRuntime().maxMemory() / 2,
-                encodeAxisNames(AxisNames.collectNames(rows)));
+                encodeColumnNames(rows.getSchema().vectorColumns()));
+        if (!rows.getSchema().vectorColumns().isEmpty()) {
+            console.printMessage("schema: " + rows.getSchema().formatDescription());
+        }
         console.printResult(new BuildResult(result, (System.nanoTime() - startNanos) / 1e9));
     }
 
@@ -77,9 +75,11 @@ final class LocalCommands {
             @Option(names = "--threads", paramLabel = "T", description = THREADS_DESCRIPTION) @Nullable
                     Integer threadCount)
             throws IOException {
-        List<QueryFile.Line> queries = queryFile.readQueries(
-                () -> new AxisNames(readColumnNames(indexDirectory), readColumnAliases(indexDirectory)));
         try (LocalIndex index = LocalIndex.open(indexDirectory)) {
+            List<QueryFile.Line> queries = queryFile.readQueries(
+                    () -> new DatasetSchema(
+                            index.getDimension(), readColumnNames(indexDirectory), null, List.of(), false),
+                    console);
             LocalQueries.searchIndex(index, queries, resolveThreadCount(threadCount), console::printJsonLine);
         }
     }
@@ -94,28 +94,12 @@ final class LocalCommands {
         VectorFiles rows = input.openFiles(files, console);
         LocalQueries.scanRows(
                 new ProgressRowSource(rows, console, "scan"),
-                queryFile.readQueries(() -> AxisNames.collectNames(rows)),
+                queryFile.readQueries(rows::getSchema, console),
                 console::printJsonLine);
     }
 
-    private static Map<String, byte[]> encodeAxisNames(AxisNames names) {
-        Map<String, byte[]> contentsByFileName = new TreeMap<>();
-        if (!names.columnNames().isEmpty()) {
-            contentsByFileName.put(COLUMN_NAMES_FILE, ApiJson.MAPPER.writeValueAsBytes(names.columnNames()));
-        }
-        if (!names.aliases().isEmpty()) {
-            contentsByFileName.put(COLUMN_ALIASES_FILE, ApiJson.MAPPER.writeValueAsBytes(names.aliases()));
-        }
-        return contentsByFileName;
-    }
-
-    private static List<List<String>> readColumnAliases(Path indexDirectory) {
-        Path file = indexDirectory.resolve(COLUMN_ALIASES_FILE);
-        return Files.exists(file)
-                ? Arrays.stream(ApiJson.MAPPER.readValue(file, String[][].class))
-                        .map(Arrays::asList)
-                        .toList()
-                : List.of();
+    private static Map<String, byte[]> encodeColumnNames(List<String> names) {
+        return names.isEmpty() ? Map.of() : Map.of(COLUMN_NAMES_FILE, ApiJson.MAPPER.writeValueAsBytes(names));
     }
 
     private static List<String> readColumnNames(Path indexDirectory) {

@@ -7,11 +7,9 @@ import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ClusterApi;
-import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
-import org.gngtree.formats.AxisNames;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -79,7 +77,7 @@ abstract sealed class QueryCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--concurrency must be at least 1, got " + concurrency);
         }
         try (GngTreeClient client = connection.createClient()) {
-            queryFile.readQueries(() -> fetchAxisNames(client)).stream()
+            queryFile.readQueries(() -> client.getDataset(dataset).getSchema(), console).stream()
                     .gather(Gatherers.mapConcurrent(
                             concurrency,
                             line -> line.applyAction(request -> sendQuery(
@@ -87,11 +85,6 @@ abstract sealed class QueryCommand implements Callable<Integer> {
                     .forEachOrdered(console::printJsonLine);
         }
         return CommandLine.ExitCode.OK;
-    }
-
-    private AxisNames fetchAxisNames(GngTreeClient client) {
-        DatasetStatus status = client.getDataset(dataset);
-        return new AxisNames(status.columnNames(), List.of());
     }
 
     private QueryRequest applyAttributes(QueryRequest request) {

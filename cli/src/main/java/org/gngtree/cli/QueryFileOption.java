@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.cli.console.Console;
 import org.gngtree.cli.query.QueryFile;
-import org.gngtree.formats.AxisNames;
-import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
+import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
@@ -43,6 +44,16 @@ final class QueryFileOption {
     List<String> vectorColumns = new ArrayList<>();
 
     @Option(
+            names = "--query-separator",
+            paramLabel = "SEPARATOR",
+            description = "With --k: the field separator of a CSV file. Default: detected.")
+    @Nullable
+    String separator;
+
+    @Option(names = "--query-units-row", description = "With --k: skip one line without numbers below the header.")
+    boolean hasUnitsRow;
+
+    @Option(
             names = "--query-header",
             arity = "1",
             paramLabel = "true|false",
@@ -72,35 +83,17 @@ final class QueryFileOption {
                     "With --k: scale each query to length 1. Its squared distance to a normalized row is then 2 - 2 cos.")
     boolean normalizes;
 
-    /** {@code axisNamesSupplier} returns the names of the searched axes, and is called only for named columns that no option lists. */
-    List<QueryFile.Line> readQueries(Supplier<AxisNames> axisNamesSupplier) throws IOException {
+    /** {@code schemaSupplier} returns the schema of the searched rows, and is called only if the file needs it. */
+    List<QueryFile.Line> readQueries(Supplier<DatasetSchema> schemaSupplier, Console console) throws IOException {
         Optional<VectorFormat> format = VectorFormat.findFormat(file.toString());
         if (k != null) {
             List<String> columns = vectorColumns.isEmpty() && format.equals(Optional.of(VectorFormat.HDF5))
                     ? List.of("test")
                     : vectorColumns;
-            // The coordinates of every query are rounded, and an identifier column shows as a wrong dimension.
-            ReadOptions options = new ReadOptions(
-                    columns,
-                    List.of(),
-                    null,
-                    hasHeader,
-                    hasDecimalComma,
-                    hasQuotes,
-                    normalizes,
-                    /* allowsRounding= */ true,
-                    /* allowsIntegerColumns= */ true,
-                    List.of());
             try {
-                List<InputFile> inputs = List.of(LocalFile.describeFile(file));
-                if (columns.isEmpty() && needsAxisNames(inputs, options)) {
-                    AxisNames axisNames = axisNamesSupplier.get();
-                    options = options.withColumnOrder(axisNames.columnNames());
-                    List<VectorFile> files = VectorFiles.inspectFiles(inputs, options);
-                    VectorFiles.checkPositions(files);
-                    axisNames.checkAliases(files);
-                }
-                return QueryFile.readKnnQueries(file, options, k);
+                VectorFiles rows = openVectorFile(columns, schemaSupplier);
+                rows.listMessages().forEach(console::printMessage);
+                return QueryFile.readKnnQueries(file, rows, k);
             } catch (InvalidVectorFileException exception) {
                 throw new IOException(translateOptionNames(String.valueOf(exception.getMessage())), exception);
             }
@@ -114,23 +107,47 @@ final class QueryFileOption {
         return QueryFile.readQueries(file);
     }
 
-    private boolean needsAxisNames(List<InputFile> inputs, ReadOptions options) throws IOException {
+    /** A cluster needs a leader to return its schema, so a file is read without it if it has no names, or an option lists them. */
+    private VectorFiles openVectorFile(List<String> columns, Supplier<DatasetSchema> schemaSupplier)
+            throws IOException {
+        List<InputFile> inputs = List.of(LocalFile.describeFile(file));
+        // The coordinates of every query are rounded, and an identifier column shows as a wrong dimension.
+        ReadOptions options = ReadOptions.DEFAULT.toBuilder()
+                .setVectorColumns(columns)
+                .setSeparator(separator)
+                .setHasHeader(hasHeader)
+                .setHasDecimalComma(hasDecimalComma)
+                .setHasQuotes(hasQuotes)
+                .setHasUnitsRow(hasUnitsRow)
+                .setNormalizes(normalizes)
+                .setAllowsRounding(true)
+                .setAllowsIntegerColumns(true)
+                .setIsQuery(true)
+                .build();
+        if (columns.isEmpty() && needsSchema(inputs, options)) {
+            DatasetSchema schema = schemaSupplier.get();
+            options = options.withSchema(
+                    new DatasetSchema(schema.dimension(), schema.vectorColumns(), null, List.of(), normalizes));
+        }
+        return VectorFiles.open(inputs, options);
+    }
+
+    private static boolean needsSchema(List<InputFile> inputs, ReadOptions options) throws IOException {
         try {
-            VectorFiles files = VectorFiles.open(inputs, options);
-            return !files.getColumnNames().isEmpty()
-                    || !files.getFiles().getFirst().titles().isEmpty();
-        } catch (InvalidVectorFileException exception) {
-            // The names can decide which line of delimited text is the header.
-            if (VectorFormat.findFormat(file.toString()).equals(Optional.of(VectorFormat.CSV))) {
-                return true;
-            }
-            throw exception;
+            return VectorFiles.proposeSchema(inputs, options, DecoderLimit.HEAP)
+                    .filter(schema -> !schema.vectorColumns().isEmpty())
+                    .isPresent();
+        } catch (InvalidVectorFileException _) {
+            // The schema can resolve the ambiguity. Any other refusal recurs.
+            return true;
         }
     }
 
     /** The readers' advice names the options of an import. */
     private static String translateOptionNames(String message) {
         return message.replace(" --vector-column", " --query-column")
-                .replaceAll(" --(header|decimal-comma|quotes|normalize)\\b", " --query-$1");
+                .replaceAll("pass --column-map .*", "list the columns in the dataset's order with --query-column")
+                .replace(", --label-column or --ignore-column", "")
+                .replaceAll(" --(header|separator|decimal-comma|quotes|units-row|normalize)\\b", " --query-$1");
     }
 }

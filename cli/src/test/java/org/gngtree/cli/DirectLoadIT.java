@@ -12,6 +12,7 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,8 @@ class DirectLoadIT extends ImportFixture {
     @CsvSource({"bytes.npy, -1", "contiguous.hdf5, -1", "contiguous.hdf5, 1"})
     void wrongRowCountOfAMatrixIsRefused(String name, int difference) throws IOException {
         Path path = Files.copy(Path.of("../formats/src/test/resources/samples", name), directory.resolve(name));
-        VectorFile file = VectorFile.inspectFile(LocalFile.describeFile(path), ReadOptions.DEFAULT);
+        VectorFile file = VectorFiles.inspectFiles(List.of(LocalFile.describeFile(path)), ReadOptions.DEFAULT)
+                .getFirst();
 
         assertThatThrownBy(() -> loadFiles(file.dimension(), file.rowCount() + difference, path))
                 .hasMessageContaining("but row_count is");

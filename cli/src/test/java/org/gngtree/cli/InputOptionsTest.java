@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The option that a refusal names resolves it, and query files are read like the rows that they search. */
@@ -22,8 +23,8 @@ class InputOptionsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "'\"a;1;2/b;3;4/c 12\";5;6/d;7;8', --quotes=false, 4",
-        "a;1700000001/b;1700000002, --allow-rounding, 2",
+        "'\"a;1;2/b;3;4/c 12\";5;6/d;7.5;8.5', --quotes=false, 4",
+        "a;1700000001/b;1700000002.5, --allow-rounding, 2",
         "a;7;0.5/b;9;1.5, --allow-integer-columns, 2"
     })
     void namedOptionResolvesRefusal(String lines, String option, int expectedRowCount) throws IOException {
@@ -53,8 +54,8 @@ class InputOptionsTest {
 
     @Test
     void queryColumnsFollowTheOrderOfTheRows() throws IOException {
-        Path rows = writeFile("rows.csv", "x,y\n1,5\n5,1\n");
-        Path queries = writeFile("queries.csv", "y,x\n5,1\n");
+        Path rows = writeFile("rows.csv", "x,y\n1.5,5.5\n5.5,1.5\n");
+        Path queries = writeFile("queries.csv", "y,x\n5.5,1.5\n");
         Path index = directory.resolve("index");
         runInProcess("local", "build", rows, "--output", index).assertSuccess();
 
@@ -64,12 +65,41 @@ class InputOptionsTest {
 
     @Test
     void namesOfTheRowsSelectTheHeaderOfQueries() throws IOException {
-        Path queries = writeFile("queries.csv", "Colour,Size\nhue,length\n5,1\n");
+        Path queries = writeFile("queries.csv", "Colour,Size\nhue,length\n5.5,1.5\n");
 
         assertNearestRow(
-                0, 0, "local", "scan", writeFile("named.csv", "length,hue\n1,5\n5,1\n"), "--file", queries, "--k=1");
-        runInProcess("local", "scan", writeFile("unnamed.csv", "1.5,5\n"), "--file", queries, "--k=1")
-                .assertFailure("two lines", "--query-column");
+                0,
+                0,
+                "local",
+                "scan",
+                writeFile("named.csv", "length,hue\n1.5,5.5\n5.5,1.5\n"),
+                "--file",
+                queries,
+                "--k=1");
+        runInProcess("local", "scan", writeFile("unnamed.csv", "1.5,5.5\n"), "--file", queries, "--k=1")
+                .assertFailure("can both be the header", "--query-column");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".csv", ".jsonl", ".parquet"})
+    void queryFileIsBoundToTheSchemaOfTheRows(String extension) throws IOException {
+        Path rows = writeFile("rows.csv", "width,height\n2.5,1.5\n1.5,2.5\n3.5,4.5\n");
+        String prefix = "--file=" + ANGULAR_FILE.resolveSibling("schema-");
+
+        runInProcess("local", "scan", rows, prefix + "renamed" + extension, "--k=1")
+                .assertFailure("no column 'width'", "--query-column");
+        assertThat(runInProcess("local", "scan", rows, prefix + "plain" + extension, "--k=1")
+                        .parseHits())
+                .isEqualTo(runInProcess("local", "scan", rows, prefix + "shuffled" + extension, "--k=1")
+                        .parseHits())
+                .isEqualTo(runInProcess(
+                                "local",
+                                "scan",
+                                rows,
+                                prefix + "renamed" + extension,
+                                "--k=1",
+                                "--query-column=Breite,height")
+                        .parseHits());
     }
 
     private static void assertNearestRow(long expectedId, double expectedSquaredDistance, Object... arguments) {

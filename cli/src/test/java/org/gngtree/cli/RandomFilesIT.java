@@ -24,6 +24,7 @@ import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.LocalFile;
 import org.jspecify.annotations.Nullable;
@@ -100,9 +101,15 @@ class RandomFilesIT {
     @Test
     void readersReturnWhatTheWritersReadBack() {
         checkFiles(files, file -> {
-            ReadOptions options = new ReadOptions(
-                    file.vectorColumns, List.of(), file.labelColumn, null, null, null, null, true, true, List.of());
-            VectorFile input = VectorFile.inspectFile(LocalFile.describeFile(shared.resolve(file.name)), options);
+            ReadOptions options = ReadOptions.DEFAULT.toBuilder()
+                    .setVectorColumns(file.vectorColumns)
+                    .setLabelColumn(file.labelColumn)
+                    .setAllowsRounding(true)
+                    .setAllowsIntegerColumns(true)
+                    .build();
+            VectorFile input = VectorFiles.inspectFiles(
+                            List.of(LocalFile.describeFile(shared.resolve(file.name))), options)
+                    .getFirst();
             assertThat(input.rowCount()).isEqualTo(file.rowCount);
             assertThat(input.dimension()).isEqualTo(file.dimension);
 

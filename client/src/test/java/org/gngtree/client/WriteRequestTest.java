@@ -26,8 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(50)
 class WriteRequestTest {
     private static final Reply REFUSAL = Reply.createError(ErrorCode.CONFLICT, "refused");
-    private static final LoadRequest LOAD =
-            new LoadRequest(List.of(), null, null, null, null, null, null, null, null, null, null);
+    private static final LoadRequest LOAD = new LoadRequest(List.of(), null, null, null, null, null, null);
 
     @AutoClose
     private final FakeCluster cluster = new FakeCluster();

@@ -18,7 +18,9 @@ final class ColumnOptionCheck {
             throw createError(inputs, "--vector-column", options.vectorColumns().getFirst());
         }
         for (String name : options.ignoredColumns()) {
-            checkIgnoredName(inputs, name);
+            if (options.schema() == null) {
+                checkIgnoredName(inputs, name);
+            }
         }
     }
 
@@ -39,10 +41,10 @@ final class ColumnOptionCheck {
         List<String> numbers = IntStream.range(firstNumber, firstNumber + columns.size())
                 .mapToObj(String::valueOf)
                 .toList();
-        return ColumnOrder.compareNames(columns, numbers) == ColumnOrder.PERMUTED;
+        return !columns.equals(numbers) && columns.containsAll(numbers);
     }
 
-    private static boolean isPlainMatrix(InputFile input) {
+    static boolean isPlainMatrix(InputFile input) {
         return VectorFormat.findFormat(input.getLocation())
                 .filter(VectorFormat::isPlainMatrix)
                 .isPresent();

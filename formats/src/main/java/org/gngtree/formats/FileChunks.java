@@ -6,12 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.AttributeType;
+import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 
 /** One file of an import, cut into chunks of {@code chunkRowCount} rows. Only its last chunk can be shorter. */
 public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
-    /** The rows of a chunk, and their labels or an empty list. */
-    public record Chunk(float[] values, List<String> labels) {}
+    /** The rows of a chunk, their labels or an empty list, and their attributes in the order of the schema. */
+    public record Chunk(float[] values, List<String> labels, List<AttributeColumn> attributes) {}
 
     /** Numbers the chunks of files with {@code rowCounts} consecutively from 0. */
     public static List<FileChunks> planChunks(List<Long> rowCounts, int chunkRowCount) {
@@ -42,28 +45,39 @@ public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
 
     /** Reads chunk {@code index}, which must follow the chunks that {@code cursor} has read. */
     public Chunk readChunk(VectorFile.RowCursor cursor, int index, int maxLabelBytes) throws IOException {
-        float[] values = new float[getRowCount(index) * cursor.getFile().dimension()];
-        return new Chunk(values, readRows(cursor, index, maxLabelBytes, values));
+        return readChunk(
+                cursor,
+                index,
+                maxLabelBytes,
+                new float[getRowCount(index) * cursor.getFile().dimension()]);
     }
 
-    /** Like {@link #readChunk}, but stores the rows at the start of {@code destination} and returns their labels. */
-    public List<String> readRows(VectorFile.RowCursor cursor, int index, int maxLabelBytes, float[] destination)
+    /** Stores the rows at the start of {@code destination}. */
+    public Chunk readChunk(VectorFile.RowCursor cursor, int index, int maxLabelBytes, float[] destination)
             throws IOException {
         VectorFile file = cursor.getFile();
         int count = getRowCount(index);
+        List<ColumnBuilder> attributes = file.getSchema().attributeColumns().stream()
+                .map(column ->
+                        new ColumnBuilder(AttributeType.valueOf(column.type().name())))
+                .toList();
         // A column of long texts is refused after one batch, before a whole chunk of them exhausts the heap.
-        int batchRowCount =
-                file.options().labelColumn() == null ? count : RoundingCheck.getBatchRowCount(file.dimension());
+        int batchRowCount = file.getSchema().labelColumn() == null && attributes.isEmpty()
+                ? count
+                : RoundingCheck.getBatchRowCount(file.dimension());
         List<String> labels = new ArrayList<>();
         for (int row = 0; row < count; row += batchRowCount) {
             long firstRow = getFirstRow(index) + row;
             List<String> batchLabels = cursor.readRows(
-                    firstRow, Math.min(batchRowCount, count - row), destination, row * file.dimension());
+                    firstRow, Math.min(batchRowCount, count - row), destination, row * file.dimension(), attributes);
             checkLabels(file, firstRow, batchLabels, maxLabelBytes);
             labels.addAll(batchLabels);
         }
         cursor.checkUnchanged();
-        return labels;
+        return new Chunk(
+                destination,
+                labels,
+                attributes.stream().map(ColumnBuilder::buildColumn).toList());
     }
 
     private static void checkLabels(VectorFile file, long firstRow, List<String> labels, int maxLabelBytes)

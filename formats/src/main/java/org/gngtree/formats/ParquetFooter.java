@@ -1,6 +1,7 @@
 package org.gngtree.formats;
 
 import java.io.IOException;
+import org.gngtree.formats.parquet.ParquetReader;
 import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.storage.InputFile;
 
@@ -10,11 +11,8 @@ public final class ParquetFooter {
 
     /** Returns the memory that parsing the footer of {@code input} takes within {@code limit}, or 0 for another format. Reads only its length. */
     public static long estimateBytes(InputFile input, DecoderLimit limit) throws IOException {
-        if (VectorFormat.requireFormat(input.getLocation()) != VectorFormat.PARQUET) {
-            return 0;
-        }
-        try (ParquetInput parquet = new ParquetInput(input, limit)) {
-            return Math.min(limit.maxBytes(), parquet.estimateFooterBytes());
-        }
+        return VectorFormat.requireFormat(input.getLocation()) == VectorFormat.PARQUET
+                ? ParquetReader.estimateFooterBytes(input, limit)
+                : 0;
     }
 }

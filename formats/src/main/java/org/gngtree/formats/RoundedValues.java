@@ -9,9 +9,7 @@ final class RoundedValues {
     /** NaN marks a free slot. */
     private final double[] slots;
 
-    private int valueCount;
-
-    /** {@code slotCount} must be a power of two, and at least 2. */
+    /** {@code slotCount} must be a power of two, and exceed the number of values. */
     RoundedValues(int slotCount) {
         slots = new double[slotCount];
         clearValues();
@@ -19,16 +17,6 @@ final class RoundedValues {
 
     void clearValues() {
         Arrays.fill(slots, Double.NaN);
-        valueCount = 0;
-    }
-
-    int getSlotCount() {
-        return slots.length;
-    }
-
-    /** A full table, in which half of the slots are used, ignores new values. */
-    boolean isFull() {
-        return valueCount == slots.length / 2;
     }
 
     /** Returns the first value that has the same float32 as {@code value}. */
@@ -40,16 +28,7 @@ final class RoundedValues {
                 return slots[slot];
             }
         }
-        if (!isFull()) {
-            slots[slot] = value;
-            valueCount++;
-        }
+        slots[slot] = value;
         return value;
-    }
-
-    RoundedValues copyToDoubledTable() {
-        RoundedValues copy = new RoundedValues(2 * slots.length);
-        Arrays.stream(slots).filter(value -> !Double.isNaN(value)).forEach(copy::internValue);
-        return copy;
     }
 }

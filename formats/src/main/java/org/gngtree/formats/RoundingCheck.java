@@ -2,18 +2,16 @@ package org.gngtree.formats;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.RowBatch;
 
 /**
- * Refuses an axis whose distinct values collapse when they are rounded to float32, as those of a Unix timestamp do.
+ * Refuses a value that float32 changes by 1 or more, and an axis whose distinct values collapse in float32.
  *
  * <p>Any large set of float64 values has some that round to the same float32, so one collision is no evidence. A batch
- * of rows is refused if, on one axis, two integers collide, four values collide across a difference of at least 1, or an
- * eighth of the values collide across a significant difference. Most axes are cleared by their minimum and maximum;
- * the others take one hash table lookup per value. An axis of integers is also compared with the {@link LargeIntegers}
- * of earlier batches.
+ * of rows is refused if, on one axis, four values collide across a difference of at least 1, or an eighth of the values
+ * collide across a significant difference. Most axes are cleared by their minimum and maximum; the others take one hash
+ * table lookup per value.
  */
 final class RoundingCheck {
     private static final int MAX_BATCH_ROW_COUNT = 1024;
@@ -31,18 +29,18 @@ final class RoundingCheck {
     private static final double FLOAT64_NOISE = 0x1p-46;
 
     /** float32 represents all smaller integers. */
-    private static final double MIN_COLLIDING_INTEGER = 0x1p24;
+    private static final double MIN_INEXACT_INTEGER = 0x1p24;
 
     private final String location;
-    private final LargeIntegers largeIntegers;
+
     private final float[] rowValues;
     private final float[] minimums;
     private final float[] maximums;
     private final RoundedValues batchValues = new RoundedValues(4 * MAX_BATCH_ROW_COUNT);
 
-    RoundingCheck(String location, int dimension, LargeIntegers largeIntegers) {
+    RoundingCheck(String location, int dimension) {
         this.location = location;
-        this.largeIntegers = largeIntegers;
+
         rowValues = new float[dimension];
         minimums = new float[dimension];
         maximums = new float[dimension];
@@ -61,6 +59,9 @@ final class RoundingCheck {
             extendBounds(batch.values(), batch.offset() + row * minimums.length);
         }
         for (int axis = 0; axis < minimums.length; axis++) {
+            if (Math.max(-minimums[axis], maximums[axis]) >= MIN_INEXACT_INTEGER) {
+                checkLargeValues(batch, firstRow, rowCount, axis);
+            }
             double range = (double) maximums[axis] - minimums[axis];
             double minDifference = Math.min(range * SIGNIFICANT_RANGE_FRACTION, SIGNIFICANT_DIFFERENCE);
             if (Math.ulp(Math.max(-minimums[axis], maximums[axis])) > minDifference) {
@@ -83,20 +84,14 @@ final class RoundingCheck {
         batchValues.clearValues();
         int collisionCount = 0;
         int unitCollisionCount = 0;
-        boolean hasOnlyIntegers =
-                IntStream.range(0, rowCount).allMatch(row -> isExactInteger(batch.getExactValue(row, axis)));
         for (int row = 0; row < rowCount; row++) {
             double value = batch.getExactValue(row, axis);
             double earlier = batchValues.internValue(value);
-            if (hasOnlyIntegers && earlier == value && Math.abs(value) >= MIN_COLLIDING_INTEGER) {
-                earlier = largeIntegers.internValue(axis, value);
-            }
             double difference = Math.abs(value - earlier);
             if (difference >= 1 || difference > Math.max(minDifference, Math.abs(value) * FLOAT64_NOISE)) {
                 collisionCount++;
                 unitCollisionCount += difference >= 1 ? 1 : 0;
-                if ((isExactInteger(value) && isExactInteger(earlier))
-                        || unitCollisionCount == UNIT_COLLISION_LIMIT
+                if (unitCollisionCount == UNIT_COLLISION_LIMIT
                         || collisionCount * ROWS_PER_COLLISION_LIMIT >= rowCount) {
                     throw new InvalidVectorFileException(
                             location,
@@ -104,16 +99,26 @@ final class RoundingCheck {
                             "has " + formatValue(value) + " on axis " + axis
                                     + " (both count from 0), which float32 cannot distinguish from "
                                     + formatValue(earlier)
-                                    + " in an earlier row or file; subtract an offset from the axis, or pass"
+                                    + " in an earlier row; subtract an offset from the axis, or pass"
                                     + " --allow-rounding to store such values as equal");
                 }
             }
         }
     }
 
-    /** From 2^53 on, every float64 is an integer, whatever it was computed from. */
-    private static boolean isExactInteger(double value) {
-        return value == Math.rint(value) && Math.abs(value) < 0x1p53;
+    /** From 2^53 on, the conversion of an integer to float64 may already have changed it. */
+    private void checkLargeValues(RowBatch batch, long firstRow, int rowCount, int axis)
+            throws InvalidVectorFileException {
+        for (int row = 0; row < rowCount; row++) {
+            double value = batch.getExactValue(row, axis);
+            if (Math.abs(value - (float) value) >= 1 || Math.abs(value) >= 0x1p53) {
+                throw new InvalidVectorFileException(
+                        location,
+                        firstRow + row,
+                        "has " + formatValue(value) + " on axis " + axis
+                                + " (both count from 0), which float32 changes by 1 or more; subtract an offset from the axis, or pass --allow-rounding");
+            }
+        }
     }
 
     private static String formatValue(double value) {

@@ -3,35 +3,46 @@ package org.gngtree.formats;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.core.attributes.ColumnBuilder;
+import org.gngtree.formats.reader.AttributeValues;
+import org.gngtree.formats.reader.ColumnNames;
 import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.reader.RowBatch;
 import org.gngtree.formats.reader.RowReader;
+import org.gngtree.formats.reader.ValueColumns;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An input file with its shape. Each failure to read it is an {@link InvalidVectorFileException}.
+ * An input file that is bound to the schema in its {@code options}. Each failure to read it is an {@link InvalidVectorFileException}.
  *
- * @param columnNames the columns that form the vector, if they are known and named
- * @param titles the lines above the rows that name no column, but can be a header
- * @param omissionMessage names the default vector and the columns that are not imported, or is empty
- * @param hasLargeIntegers whether the inspected rows have integers that can collide in float32 with those of other rows
+ * @param messages describe the columns and lines that the inspection has omitted
  */
-public record VectorFile(
-        InputFile input,
-        ReadOptions options,
-        int dimension,
-        long rowCount,
-        List<String> columnNames,
-        List<String> titles,
-        String omissionMessage,
-        boolean hasLargeIntegers) {
-    /** Describes a file that is not inspected. */
-    public VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
-        this(input, options, dimension, rowCount, columnNames, List.of(), "", false);
+public record VectorFile(InputFile input, ReadOptions options, long rowCount, List<String> messages) {
+    /** Describes a file that another process has inspected. It can be a first file, unless the schema has names. */
+    public VectorFile(InputFile input, ReadOptions options, long rowCount) {
+        this(
+                input,
+                options.toBuilder()
+                        .setIsFirstFile(options.listStoredNames().isEmpty())
+                        .build(),
+                rowCount,
+                List.of());
+    }
+
+    public DatasetSchema getSchema() {
+        return Objects.requireNonNull(options.schema());
+    }
+
+    public int dimension() {
+        return getSchema().dimension();
     }
 
     /**
@@ -45,45 +56,51 @@ public record VectorFile(
         return byteCount;
     }
 
-    /** Checks the header, the size and the first rows of a file, and counts the rows of a text file. */
+    /** Checks the header, the size and the first rows of a file, and counts the rows of a text file. {@code options} must have a schema. */
     public static VectorFile inspectFile(InputFile input, ReadOptions options) throws IOException {
-        try (RowReader reader =
-                VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
-            LargeIntegers largeIntegers = LargeIntegers.createForCursor();
-            reader.checkUnreadColumns(options);
-            checkFirstRows(input.getLocation(), reader, options, largeIntegers);
-            return new VectorFile(
-                    input,
-                    options,
-                    reader.getDimension(),
-                    reader.countRows(),
-                    reader.getColumnNames(),
-                    reader.getTitles(),
-                    reader.describeOmittedColumns(options),
-                    !largeIntegers.isEmpty());
+        try (RowReader reader = openReader(input, options, DecoderLimit.HEAP)) {
+            checkFirstRows(input.getLocation(), reader, options);
+            long rowCount = reader.countRows();
+            List<String> messages = new ArrayList<>(reader.listMessages());
+            List<String> omittedNames = reader.getColumns(options).omittedNames();
+            if (!omittedNames.isEmpty()) {
+                messages.addFirst(
+                        "omitted columns (" + omittedNames.size() + "): " + ColumnNames.formatNames(omittedNames));
+            }
+            return new VectorFile(input, options, rowCount, messages);
         }
     }
 
-    /** Reads only the start of a file, so the result has a {@code rowCount} of 0. */
-    public static VectorFile readHeader(InputFile input, ReadOptions options) throws IOException {
-        try (RowReader reader =
-                VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
-            return new VectorFile(
-                    input, options, reader.getDimension(), 0, reader.getColumnNames(), reader.getTitles(), "", false);
+    /** Refuses a file with rows that does not supply the whole schema. */
+    private static RowReader openReader(InputFile input, ReadOptions options, DecoderLimit limit) throws IOException {
+        String location = input.getLocation();
+        RowReader reader = VectorFormat.requireFormat(location).openReader(input, options, limit);
+        if (reader.getDimension() == 0) {
+            return reader;
+        }
+        try {
+            options.checkDimension(location, reader.getDimension());
+            DatasetSchema schema = Objects.requireNonNull(options.schema());
+            ValueColumns columns = reader.getColumns(options).values();
+            if ((columns.label() == null) != (schema.labelColumn() == null)
+                    || !columns.attributes().equals(schema.attributeColumns())) {
+                throw new InvalidVectorFileException(
+                        location,
+                        "supplies the label and attribute columns " + columns.listNames() + ", but the import has "
+                                + new ValueColumns(schema.labelColumn(), schema.attributeColumns()).listNames()
+                                + "; import this file separately");
+            }
+            return reader;
+        } catch (IOException | RuntimeException exception) {
+            reader.close();
+            throw exception;
         }
     }
 
     /** A cursor checks the rounding too, but its batches can be too short for that if the chunks are small. */
-    private static void checkFirstRows(
-            String location, RowReader reader, ReadOptions options, LargeIntegers largeIntegers) throws IOException {
+    private static void checkFirstRows(String location, RowReader reader, ReadOptions options) throws IOException {
         int dimension = reader.getDimension();
-        List<String> scalarColumns = reader.getDefaultScalarColumns();
-        // An earlier import has settled that the dataset's columns are coordinates.
-        boolean checksIdentifiers = scalarColumns.size() > 1
-                && !options.allowsIntegerColumns()
-                && scalarColumns.stream()
-                        .anyMatch(name -> ColumnSelection.indexOfName(options.columnOrder(), name) < 0);
-        if (dimension == 0 || !(checksIdentifiers || checksRounding(reader, options))) {
+        if (dimension == 0 || !checksRounding(reader, options)) {
             return;
         }
         int valueCount = RoundingCheck.getBatchRowCount(dimension) * dimension;
@@ -91,16 +108,25 @@ public record VectorFile(
                 dimension,
                 new float[valueCount],
                 0,
-                reader.fitsFloat32() ? null : new double[valueCount],
-                new ArrayList<>());
-        int rowCount = reader.readFirstRows(RoundingCheck.getBatchRowCount(dimension), sample);
+                new double[valueCount],
+                new ArrayList<>(),
+                createConsumers(options, List.of()));
+        int rowCount = reader.readAvailableRows(0, RoundingCheck.getBatchRowCount(dimension), sample);
         checkFinite(location, sample, 0, rowCount);
-        if (checksIdentifiers) {
-            IdentifierCheck.checkColumns(location, scalarColumns, sample, rowCount);
-        }
-        if (checksRounding(reader, options)) {
-            new RoundingCheck(location, dimension, largeIntegers).checkRows(sample, 0, rowCount);
-        }
+        new RoundingCheck(location, dimension).checkRows(sample, 0, rowCount);
+    }
+
+    /** Returns a consumer for each attribute of the schema, which discards the values if there are no {@code builders}. */
+    private static List<Consumer<@Nullable Object>> createConsumers(ReadOptions options, List<ColumnBuilder> builders) {
+        return builders.isEmpty()
+                ? Collections.nCopies(
+                        Objects.requireNonNull(options.schema())
+                                .attributeColumns()
+                                .size(),
+                        _ -> {})
+                : builders.stream()
+                        .<Consumer<@Nullable Object>>map(builder -> value -> AttributeValues.addValue(builder, value))
+                        .toList();
     }
 
     private static boolean checksRounding(RowReader reader, ReadOptions options) {
@@ -134,6 +160,29 @@ public record VectorFile(
         return bits >= 0;
     }
 
+    /** Returns this file with its vector columns in the order in which they are written. */
+    public VectorFile bindInFileOrder() throws IOException {
+        try (RowReader reader = openReader(input, options, DecoderLimit.HEAP)) {
+            DatasetSchema schema = getSchema();
+            List<String> names = reader.getColumns(options).namesInFileOrder();
+            return names.equals(schema.vectorColumns())
+                    ? this
+                    : new VectorFile(
+                            input,
+                            options.toBuilder()
+                                    .setVectorColumns(List.of())
+                                    .setSchema(new DatasetSchema(
+                                            schema.dimension(),
+                                            names,
+                                            schema.labelColumn(),
+                                            schema.attributeColumns(),
+                                            schema.normalized()))
+                                    .build(),
+                            rowCount,
+                            messages);
+        }
+    }
+
     /** Opens the file at row 0. */
     public RowCursor openCursor() throws IOException {
         return openCursor(DecoderLimit.HEAP);
@@ -141,36 +190,25 @@ public record VectorFile(
 
     /** Opens the file at row 0. The cursor refuses a page or a chunk that would exceed {@code limit}. */
     public RowCursor openCursor(DecoderLimit limit) throws IOException {
-        return openCursor(LargeIntegers.createForCursor(), limit);
-    }
-
-    /** Opens the file at row 0, and checks its rounding against the {@code largeIntegers} of earlier files too. */
-    public RowCursor openCursor(LargeIntegers largeIntegers) throws IOException {
-        return openCursor(largeIntegers, DecoderLimit.HEAP);
-    }
-
-    private RowCursor openCursor(LargeIntegers largeIntegers, DecoderLimit limit) throws IOException {
-        RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options, limit);
-        if (reader.getDimension() != dimension) {
+        RowReader reader = openReader(input, options, limit);
+        if (reader.getDimension() == 0 && rowCount > 0) {
             reader.close();
-            throw new InvalidVectorFileException(
-                    input.getLocation(),
-                    0,
-                    "has dimension " + reader.getDimension() + ", but " + dimension + " is expected");
+            throw new InvalidVectorFileException(input.getLocation(), "has 0 rows, but row_count is " + rowCount);
         }
-        return new RowCursor(reader, largeIntegers);
+        return new RowCursor(reader);
     }
 
     /** Reads rows in ascending order and checks every value. Not thread-safe. */
     public final class RowCursor implements Closeable {
         private final RowReader reader;
+        private final int dimension = dimension();
         private final RoundingCheck roundingCheck;
         private final double @Nullable [] exactValues;
         private long nextRow;
 
-        private RowCursor(RowReader reader, LargeIntegers largeIntegers) {
+        private RowCursor(RowReader reader) {
             this.reader = reader;
-            roundingCheck = new RoundingCheck(input.getLocation(), dimension, largeIntegers);
+            roundingCheck = new RoundingCheck(input.getLocation(), dimension);
             exactValues = checksRounding(reader, options)
                     ? new double[RoundingCheck.getBatchRowCount(dimension) * dimension]
                     : null;
@@ -185,12 +223,20 @@ public record VectorFile(
          * there is no label column. {@code firstRow} must not precede the end of the previous call's rows.
          */
         public List<String> readRows(long firstRow, int count, float[] destination, int offset) throws IOException {
+            return readRows(firstRow, count, destination, offset, List.of());
+        }
+
+        /** Also adds the rows' attributes to {@code attributes}, which has a builder for each of the schema, or none. */
+        List<String> readRows(long firstRow, int count, float[] destination, int offset, List<ColumnBuilder> attributes)
+                throws IOException {
+            List<Consumer<@Nullable Object>> consumers = createConsumers(options, attributes);
             List<String> labels = new ArrayList<>();
             reader.skipRows(firstRow - nextRow);
             int maxBatchRowCount = exactValues == null ? count : RoundingCheck.getBatchRowCount(dimension);
             for (int row = 0; row < count; row += maxBatchRowCount) {
                 int batchRowCount = Math.min(maxBatchRowCount, count - row);
-                RowBatch batch = new RowBatch(dimension, destination, offset + row * dimension, exactValues, labels);
+                RowBatch batch =
+                        new RowBatch(dimension, destination, offset + row * dimension, exactValues, labels, consumers);
                 reader.readRows(batchRowCount, batch);
                 checkFinite(input.getLocation(), batch, firstRow + row, batchRowCount);
                 if (exactValues != null) {

@@ -4,16 +4,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.reader.DecoderLimit;
@@ -48,7 +49,7 @@ public final class VectorFiles implements RowSource {
         return open(inputs, ReadOptions.DEFAULT);
     }
 
-    /** Opens one or more files of the same dimension. */
+    /** Opens one or more files, as {@link #inspectFiles} does. */
     public static VectorFiles open(List<InputFile> inputs, ReadOptions options) throws IOException {
         if (inputs.isEmpty()) {
             throw new IllegalArgumentException("at least one input file is required");
@@ -60,25 +61,17 @@ public final class VectorFiles implements RowSource {
         return concatenateFiles(files);
     }
 
-    /** Concatenates one or more inspected files, which must have the same dimension. */
+    /** Concatenates one or more inspected files, which must have the same schema. */
     public static VectorFiles concatenateFiles(List<VectorFile> files) throws InvalidVectorFileException {
         VectorFile first = files.getFirst();
         for (VectorFile file : files) {
-            if (file.dimension() != first.dimension()) {
+            if (!file.getSchema().equals(first.getSchema())) {
                 throw new InvalidVectorFileException(
                         file.input().getLocation(),
-                        0,
-                        "has dimension " + file.dimension() + ", but "
-                                + first.input().getLocation() + " has dimension " + first.dimension());
+                        "has " + file.getSchema().formatDescription() + ", but "
+                                + first.input().getLocation() + " has "
+                                + first.getSchema().formatDescription() + "; import them separately");
             }
-        }
-        checkColumnOrder(files);
-        Optional<InvalidVectorFileException> refusal = TitleOrderCheck.findRefusal(files);
-        if (refusal.isPresent()) {
-            throw refusal.get();
-        }
-        if (files.stream().anyMatch(file -> file.columnNames().size() <= 1)) {
-            checkPositions(files);
         }
         return new VectorFiles(files);
     }
@@ -87,24 +80,22 @@ public final class VectorFiles implements RowSource {
         return files;
     }
 
-    /** Returns the names of the axes in the first file that has several named vector columns, or an empty list. */
-    public List<String> getColumnNames() {
-        return files.stream()
-                .map(VectorFile::columnNames)
-                .filter(names -> names.size() > 1)
-                .findFirst()
-                .orElse(List.of());
+    public DatasetSchema getSchema() {
+        return files.getFirst().getSchema();
     }
 
-    /** Returns each distinct {@link VectorFile#omissionMessage}, with the location of the first file that has it. */
-    public List<String> listOmissionMessages() {
-        Set<String> knownMessages = new HashSet<>(Set.of(""));
-        List<String> messages = new ArrayList<>();
+    /** Returns each distinct one of the files' {@link VectorFile#messages}, with the location of the first file that has it. */
+    public List<String> listMessages() {
+        Map<String, List<String>> locationsByMessage = new LinkedHashMap<>();
         for (VectorFile file : files) {
-            if (knownMessages.add(file.omissionMessage())) {
-                messages.add(file.input().getLocation() + ": " + file.omissionMessage());
-            }
+            file.messages()
+                    .forEach(message -> locationsByMessage
+                            .computeIfAbsent(message, _ -> new ArrayList<>())
+                            .add(file.input().getLocation()));
         }
+        List<String> messages = new ArrayList<>();
+        locationsByMessage.forEach((message, locations) -> messages.add(locations.getFirst()
+                + (locations.size() > 1 ? " and " + (locations.size() - 1) + " more" : "") + ": " + message));
         return messages;
     }
 
@@ -126,9 +117,9 @@ public final class VectorFiles implements RowSource {
         long firstId = 0;
         float[] values = new float[0];
         int filledRowCount = 0;
-        LargeIntegers largeIntegers = LargeIntegers.createForCommand();
+
         for (VectorFile file : files) {
-            try (VectorFile.RowCursor cursor = file.openCursor(largeIntegers)) {
+            try (VectorFile.RowCursor cursor = file.openCursor()) {
                 long rowNumber = 0;
                 while (rowNumber < file.rowCount()) {
                     int blockRowCount = (int) Math.min(maxBlockRowCount, totalRowCount - firstId);
@@ -149,130 +140,71 @@ public final class VectorFiles implements RowSource {
         }
     }
 
-    /** Reads all {@code files} for the rounding check, if the inspection has found large integers in one of them. */
-    public static void checkLargeIntegers(List<VectorFile> files) throws IOException {
-        if (files.stream().noneMatch(VectorFile::hasLargeIntegers)) {
-            return;
-        }
-        LargeIntegers largeIntegers = LargeIntegers.createForCommand();
-        int dimension = files.getFirst().dimension();
-        int batchRowCount = RoundingCheck.getBatchRowCount(dimension);
-        float[] values = new float[batchRowCount * dimension];
-        for (VectorFile file : files) {
-            try (VectorFile.RowCursor cursor = file.openCursor(largeIntegers)) {
-                for (long row = 0; row < file.rowCount(); row += batchRowCount) {
-                    cursor.readRows(row, (int) Math.min(batchRowCount, file.rowCount() - row), values, 0);
-                }
+    /**
+     * Returns the schema with which {@code inputs} are imported, or nothing if no file has a dimension. It is the part of
+     * the schema in {@code options} that the first file supplies, and the columns that the options add. Reads only the start of that file.
+     */
+    public static Optional<DatasetSchema> proposeSchema(List<InputFile> inputs, ReadOptions options, DecoderLimit limit)
+            throws IOException {
+        // A table precedes a matrix, which has no names.
+        for (InputFile input : inputs.stream()
+                .sorted(Comparator.comparing(ColumnOptionCheck::isPlainMatrix))
+                .toList()) {
+            Optional<DatasetSchema> schema =
+                    SchemaProposal.proposeSchema(input, selectOptions(input, inputs, options), limit);
+            if (schema.isPresent()) {
+                return schema;
             }
         }
+        return Optional.empty();
     }
 
-    /** Refuses {@code files} that cannot be matched by position to rows without column names. */
-    public static void checkPositions(List<VectorFile> files) throws InvalidVectorFileException {
-        for (VectorFile file : files) {
-            if (file.options().vectorColumns().isEmpty()
-                    && file.options().columnOrder().isEmpty()
-                    && ColumnOrder.isPermutedNumbering(file.columnNames())) {
-                throw new InvalidVectorFileException(
-                        file.input().getLocation(),
-                        "has the default column names in the order " + ColumnSelection.formatNames(file.columnNames())
-                                + ", and the other rows have no names; list the columns in their order with --vector-column");
-            }
-        }
-    }
-
-    /** Axes follow the order of the columns, so the same names in another order would mix them up. */
-    private static void checkColumnOrder(List<VectorFile> files) throws InvalidVectorFileException {
-        List<VectorFile> earlierFiles = new ArrayList<>();
-        Set<List<String>> checkedNames = new HashSet<>();
-        for (VectorFile file : files) {
-            if (!checkedNames.add(file.columnNames())) {
-                continue;
-            }
-            for (VectorFile earlier : earlierFiles) {
-                ColumnOrder order = ColumnOrder.compareNames(file.columnNames(), earlier.columnNames());
-                if (order != ColumnOrder.POSITIONAL) {
-                    throw new InvalidVectorFileException(
-                            file.input().getLocation(),
-                            "has the columns " + ColumnSelection.formatNames(file.columnNames()) + ", but "
-                                    + earlier.input().getLocation() + " has "
-                                    + (order == ColumnOrder.PERMUTED
-                                            ? "them in another order"
-                                            : ColumnSelection.formatNames(earlier.columnNames()))
-                                    + "; list the coordinates with --vector-column");
-                }
-            }
-            earlierFiles.add(file);
-        }
-    }
-
-    /** A single line of text is a header only if it names the columns of another file. Otherwise it is an unreadable row. */
-    private static List<VectorFile> omitEmptyFiles(
-            List<VectorFile> files, ReadOptions options, List<InputFile> otherInputs) throws IOException {
-        List<VectorFile> filesWithRows =
-                files.stream().filter(file -> file.rowCount() > 0).toList();
-        Set<List<String>> knownNames = new HashSet<>(List.of(options.columnOrder(), options.listNamedColumns()));
-        filesWithRows.forEach(file -> knownNames.add(file.columnNames()));
-        Iterator<InputFile> unreadInputs = otherInputs.iterator();
-        for (VectorFile file : files) {
-            Set<String> header = Set.copyOf(file.columnNames());
-            while (file.dimension() == 0
-                    && !header.isEmpty()
-                    && knownNames.stream().noneMatch(names -> !names.isEmpty() && header.containsAll(names))) {
-                if (!unreadInputs.hasNext()) {
-                    throw new InvalidVectorFileException(
-                            file.input().getLocation(),
-                            "has no rows: its only line holds no number and is not the header of the other files");
-                }
-                knownNames.add(readColumnNames(unreadInputs.next(), options));
-            }
-        }
-        return filesWithRows.isEmpty()
-                ? files.stream().filter(file -> file.dimension() > 0).toList()
-                : filesWithRows;
-    }
-
-    /** Returns no names for a file that needs other options, such as one that was removed from the dataset. */
-    public static List<String> readColumnNames(InputFile input, ReadOptions options) throws IOException {
-        try {
-            return VectorFile.readHeader(input, options).columnNames();
-        } catch (InvalidVectorFileException _) {
-            return List.of();
-        }
+    private static ReadOptions selectOptions(InputFile input, List<InputFile> inputs, ReadOptions options) {
+        boolean isFirstFile = options.schema() == null && !options.isQuery() && input.equals(inputs.getFirst());
+        return options.toBuilder()
+                .setIsFirstFile(isFirstFile || options.isFirstFile())
+                .build();
     }
 
     /**
-     * Inspects several files at a time, and omits the files without rows, which Spark often writes. If no file has rows,
-     * returns the empty arrays, which still have a dimension.
+     * Binds all files to the result of {@link #proposeSchema}, several at a time, and omits those without rows, which Spark
+     * often writes. If no file has rows, returns the empty arrays, which still have a dimension.
      */
     public static List<VectorFile> inspectFiles(List<InputFile> inputs, ReadOptions options) throws IOException {
         return inspectFiles(inputs, options, List.of());
     }
 
-    /** Also omits a file that has only the header of one of {@code otherInputs}. */
+    /** Also accepts the column options that affect only {@code otherInputs}, which the command skips. */
     public static List<VectorFile> inspectFiles(
             List<InputFile> inputs, ReadOptions options, List<InputFile> otherInputs) throws IOException {
+        if (inputs.isEmpty()) {
+            return List.of();
+        }
+        ColumnOptionCheck.checkOptions(
+                Stream.concat(inputs.stream(), otherInputs.stream()).toList(), options);
+        ColumnOptionCheck.checkAxisNumbers(inputs, options);
+        Optional<DatasetSchema> schema = proposeSchema(inputs, options, DecoderLimit.HEAP);
+        if (schema.isEmpty()) {
+            return List.of();
+        }
         Semaphore mebibytes = new Semaphore(MAX_INSPECTION_MEBIBYTES, /* fair= */ true);
         try {
             List<VectorFile> files = inputs.stream()
                     .gather(Gatherers.<InputFile, VectorFile>mapConcurrent(MAX_INSPECTION_THREAD_COUNT, input -> {
+                        ReadOptions fileOptions =
+                                selectOptions(input, inputs, options).withSchema(schema.get());
                         try {
                             return inputs.size() == 1
-                                    ? VectorFile.inspectFile(input, options)
-                                    : inspectWithinBudget(input, options, mebibytes);
+                                    ? VectorFile.inspectFile(input, fileOptions)
+                                    : inspectWithinBudget(input, fileOptions, mebibytes);
                         } catch (IOException exception) {
                             throw new UncheckedIOException(exception);
                         }
                     }))
                     .toList();
-            if (!inputs.isEmpty()) {
-                List<InputFile> allInputs =
-                        Stream.concat(inputs.stream(), otherInputs.stream()).toList();
-                ColumnOptionCheck.checkOptions(allInputs, options);
-                ColumnOptionCheck.checkAxisNumbers(inputs, options);
-                PartitionCheck.checkFiles(files, allInputs, options);
-            }
-            return omitEmptyFiles(files, options, otherInputs);
+            List<VectorFile> filesWithRows =
+                    files.stream().filter(file -> file.rowCount() > 0).toList();
+            return filesWithRows.isEmpty() ? files : filesWithRows;
         } catch (UncheckedIOException exception) {
             throw Objects.requireNonNull(exception.getCause());
         }

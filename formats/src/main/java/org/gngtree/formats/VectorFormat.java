@@ -5,15 +5,21 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.gngtree.formats.hdf5.Hdf5Reader;
+import org.gngtree.formats.json.JsonLinesReader;
 import org.gngtree.formats.matrix.ElementType;
 import org.gngtree.formats.matrix.FbinFormat;
 import org.gngtree.formats.matrix.FvecsFormat;
 import org.gngtree.formats.matrix.MatrixReader;
+import org.gngtree.formats.numpy.NpyHeader;
+import org.gngtree.formats.numpy.NpzReader;
+import org.gngtree.formats.parquet.ParquetReader;
 import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.reader.RowReader;
 import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.text.TextReader;
 
 /** The supported input formats. The file name's extension, in any letter case, selects one. */
 public enum VectorFormat {
@@ -72,7 +78,7 @@ public enum VectorFormat {
             case NPZ -> NpzReader.open(input, options);
             case HDF5 -> Hdf5Reader.open(input, options, limit);
             case PARQUET -> ParquetReader.open(input, options, limit);
-            case CSV -> CsvReader.open(input, options);
+            case CSV -> TextReader.open(input, options);
             case JSON_LINES -> JsonLinesReader.open(input, options);
         };
     }
@@ -100,15 +106,16 @@ public enum VectorFormat {
         return hasRandomAccess() && this != HDF5;
     }
 
-    boolean matchesExtension(String location) {
+    private boolean matchesExtension(String location) {
         return Arrays.stream(extensions.split(" ", -1)).anyMatch(location.toLowerCase(Locale.ROOT)::endsWith);
     }
 
     private static RowReader openMatrix(InputFile input, ReadOptions options, MatrixReader.LayoutParser parser)
             throws IOException {
-        if (options.labelColumn() != null) {
+        if (options.labelColumn() != null || !options.attributeColumns().isEmpty()) {
             throw new InvalidVectorFileException(
-                    input.getLocation(), "has no labels; --label-column needs CSV, JSON Lines, Parquet, HDF5 or .npz");
+                    input.getLocation(),
+                    "has no labels or attributes; --label-column and --attribute-column need CSV, JSON Lines, Parquet, HDF5 or .npz");
         }
         return MatrixReader.open(input, parser);
     }

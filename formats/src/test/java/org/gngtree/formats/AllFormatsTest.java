@@ -148,7 +148,10 @@ class AllFormatsTest {
         Path first = SampleRows.writeFile(directory.resolve("first.fbin"), List.of(new float[7]));
 
         assertThatThrownBy(() -> VectorFiles.open(List.of(first, getFile(name))))
-                .hasMessageContaining(name + ": row 0 has dimension 4");
+                .hasMessageContaining(
+                        name.matches(".*(fbin|npy)")
+                                ? name + ": row 0 has dimension 4"
+                                : "first.fbin: row 0 has dimension 7");
     }
 
     /** Parquet keeps its metadata at the end, so no row of a truncated file can be read. */
@@ -175,7 +178,7 @@ class AllFormatsTest {
 
     @Test
     void readsIntegerLabelsAndNamedColumnsOfParquet() throws IOException {
-        ReadOptions options = new ReadOptions(List.of("VECTOR", "id"), List.of(), "id", null, null);
+        ReadOptions options = SampleRows.selectColumns(List.of("VECTOR", "id"), List.of(), "id");
         float[] values = new float[5];
 
         try (VectorFile.RowCursor cursor = SampleRows.openFile(getFile("lists.parquet"), options)
@@ -220,7 +223,7 @@ class AllFormatsTest {
 
     @Test
     void oneOfSeveralMatricesMustBeNamed() throws IOException {
-        ReadOptions options = new ReadOptions(List.of("test"), List.of(), null, null, null);
+        ReadOptions options = SampleRows.selectColumns(List.of("test"), List.of(), null);
 
         assertThatThrownBy(() -> openFile("two-matrices.npz"))
                 .hasMessageContainingAll("--vector-column", "train, test");
@@ -250,7 +253,7 @@ class AllFormatsTest {
         byte[] bytes = Files.readAllBytes(getFile("checksums.hdf5"));
         bytes[bytes.length - 100] ^= 1;
         Path file = Files.write(directory.resolve("damaged.hdf5"), bytes);
-        assertThatThrownBy(() -> SampleRows.readValues(SampleRows.openFile(file, ReadOptions.DEFAULT)))
+        assertThatThrownBy(() -> SampleRows.readValues(SampleRows.openFile(file, SampleRows.INTEGER_OPTIONS)))
                 .hasMessageContainingAll("row 280 ", "Fletcher-32");
     }
 
@@ -292,6 +295,6 @@ class AllFormatsTest {
     }
 
     private static ReadOptions selectOptions(String name) {
-        return LABELLED_FILES.contains(name) ? SampleRows.selectLabels("name") : ReadOptions.DEFAULT;
+        return LABELLED_FILES.contains(name) ? SampleRows.selectLabels("name") : SampleRows.INTEGER_OPTIONS;
     }
 }

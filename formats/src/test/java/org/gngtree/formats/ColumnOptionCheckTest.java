@@ -37,7 +37,7 @@ class ColumnOptionCheckTest {
     @ValueSource(strings = {"a.npy", "a.fbin", "a.fvecs"})
     void refusesVectorColumnsOfAPlainMatrix(String fileName) throws IOException {
         Path file = SampleRows.writeFile(directory.resolve(fileName), SampleRows.createRows());
-        ReadOptions options = new ReadOptions(List.of("4", "3"), List.of(), null, null, null);
+        ReadOptions options = SampleRows.selectColumns(List.of("4", "3"), List.of(), null);
 
         assertThatThrownBy(() -> SampleRows.openFile(file, options)).hasMessageContaining("'4' for --vector-column");
     }
@@ -59,20 +59,20 @@ class ColumnOptionCheckTest {
     @Test
     void refusesAxisNumbersForAMatrixBesideATable() throws IOException {
         InputFile matrix =
-                LocalFile.describeFile(SampleRows.writeFile(directory.resolve("a.npy"), SampleRows.createRows()));
+                LocalFile.describeFile(SampleRows.writeFile(directory.resolve("a.npy"), List.of(new float[2])));
         InputFile table = LocalFile.describeFile(Files.writeString(directory.resolve("a.csv"), "0.5,1.5\n"));
-        ReadOptions options = new ReadOptions(List.of("2", "1"), List.of(), null, null, null);
+        ReadOptions options = SampleRows.selectColumns(List.of("2", "1"), List.of(), null);
 
         assertThatThrownBy(() -> VectorFiles.inspectFiles(List.of(matrix, table), options))
                 .hasMessageContaining("--vector-column");
         assertThat(VectorFiles.inspectFiles(List.of(table), options, List.of(matrix)))
                 .hasSize(1);
         assertThat(VectorFiles.inspectFiles(
-                        List.of(matrix, table), new ReadOptions(List.of("1", "2"), List.of(), null, null, null)))
+                        List.of(matrix, table), SampleRows.selectColumns(List.of("1", "2"), List.of(), null)))
                 .hasSize(2);
     }
 
     private static ReadOptions ignoreColumn(String name) {
-        return new ReadOptions(List.of(), List.of(name), null, null, null);
+        return SampleRows.selectColumns(List.of(), List.of(name), null);
     }
 }

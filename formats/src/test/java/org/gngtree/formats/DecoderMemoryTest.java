@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.List;
 import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.reader.InvalidVectorFileException;
-import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,7 @@ class DecoderMemoryTest {
         "int32.npy, 0, 0"
     })
     void estimatesTheLargestPagesAndChunks(String name, long minBytes, long maxBytes) throws IOException {
-        assertThat(VectorFile.estimateDecoderBytes(describeFile(name), ReadOptions.DEFAULT, DecoderLimit.NONE))
+        assertThat(VectorFile.estimateDecoderBytes(describeFile(name), SampleRows.INTEGER_OPTIONS, DecoderLimit.NONE))
                 .isBetween(minBytes, maxBytes);
     }
 
@@ -41,7 +40,8 @@ class DecoderMemoryTest {
     @CsvSource({"large-page.parquet, 100000000", "lists.parquet, 1000", "chunked-gzip.hdf5, 6000"})
     void estimateAndCursorRefuseWhatExceedsTheLimit(String name, long maxBytes) throws IOException {
         DecoderLimit limit = new DecoderLimit(maxBytes, "the test allows less");
-        VectorFile file = VectorFile.inspectFile(describeFile(name), ReadOptions.DEFAULT);
+        VectorFile file = VectorFiles.inspectFiles(List.of(describeFile(name)), SampleRows.INTEGER_OPTIONS)
+                .getFirst();
 
         assertThatThrownBy(() -> VectorFile.estimateDecoderBytes(file.input(), file.options(), limit))
                 .hasMessageContainingAll(name, "MiB of memory", "the test allows less");
@@ -64,7 +64,7 @@ class DecoderMemoryTest {
         DecoderLimit limit = new DecoderLimit(4 << 20, "the test allows less");
 
         assertThat(ParquetFooter.estimateBytes(input, DecoderLimit.NONE)).isEqualTo(8 << 20);
-        assertThatThrownBy(() -> VectorFile.estimateDecoderBytes(input, ReadOptions.DEFAULT, limit))
+        assertThatThrownBy(() -> VectorFile.estimateDecoderBytes(input, SampleRows.INTEGER_OPTIONS, limit))
                 .hasMessageContaining("the test allows less");
     }
 
@@ -74,7 +74,9 @@ class DecoderMemoryTest {
         String line = "{\"text\": \"too long\", \"vector\": [0.5]}\n";
         Path path = Files.writeString(
                 directory.resolve("a.jsonl"), String.join("", Collections.nCopies(2000, line)) + "{}");
-        VectorFile file = VectorFile.inspectFile(LocalFile.describeFile(path), SampleRows.selectLabels("text"));
+        VectorFile file = SampleRows.openFile(path, SampleRows.selectLabels("text"))
+                .getFiles()
+                .getFirst();
 
         try (VectorFile.RowCursor cursor = file.openCursor()) {
             assertThatThrownBy(() -> FileChunks.planChunks(List.of(file.rowCount()), 4000)

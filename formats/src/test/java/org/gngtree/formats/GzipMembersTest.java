@@ -12,7 +12,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.GZIPOutputStream;
 import org.gngtree.formats.reader.InvalidVectorFileException;
-import org.gngtree.formats.reader.ReadOptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +51,7 @@ class GzipMembersTest {
 
     @Test
     void readsAllMembers() throws IOException {
-        assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT)).containsExactly(0.5f, 1.5f, 2.5f, 3.5f);
+        assertThat(SampleRows.readValues(file, SampleRows.INTEGER_OPTIONS)).containsExactly(0.5f, 1.5f, 2.5f, 3.5f);
     }
 
     @Test
@@ -71,7 +70,7 @@ class GzipMembersTest {
 
     private void assertRefusal(byte[] contents) throws IOException {
         Files.write(file, contents);
-        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT))
+        assertThatThrownBy(() -> SampleRows.readValues(file, SampleRows.INTEGER_OPTIONS))
                 .isInstanceOf(InvalidVectorFileException.class)
                 .hasMessageContainingAll(name, "truncated, damaged");
     }

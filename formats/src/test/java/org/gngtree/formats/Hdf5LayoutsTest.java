@@ -66,7 +66,7 @@ class Hdf5LayoutsTest {
     @CsvSource({
         "unwritten,, row 100 of dataset 'unwritten' is in an unwritten chunk",
         "gzip, labels-unwritten, row 100 of dataset 'labels-unwritten' is in an unwritten chunk",
-        "gzip, labels-latin1, row 299 of dataset 'labels-latin1' is a label that is not valid UTF-8",
+        "gzip, labels-latin1, row 299 of dataset 'labels-latin1' is a string that is not valid UTF-8",
         "gzip, is_valid, must have the shape (300",
         "never-written,, was created but never written",
         "scaleoffset,, filter 6 (scaleoffset)",
@@ -125,8 +125,9 @@ class Hdf5LayoutsTest {
     }
 
     private static VectorFile openFile(Path path, String matrix, String labels) throws IOException {
-        ReadOptions options =
-                new ReadOptions(List.of(matrix), List.of(), labels, null, null, null, false, false, false, List.of());
+        ReadOptions options = SampleRows.selectColumns(List.of(matrix), List.of(), labels).toBuilder()
+                .setNormalizes(false)
+                .build();
         return SampleRows.openFile(path, options).getFiles().getFirst();
     }
 }

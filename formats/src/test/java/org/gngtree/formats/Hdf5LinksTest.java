@@ -23,7 +23,7 @@ class Hdf5LinksTest {
         "external,, train other"
     })
     void followsSoftLinksAndSearchesGroups(String name, String matrix, String ignored) throws IOException {
-        assertThat(readValues(name, new ReadOptions(splitNames(matrix), splitNames(ignored), null, null, null)))
+        assertThat(readValues(name, SampleRows.selectColumns(splitNames(matrix), splitNames(ignored), null)))
                 .isEqualTo(SampleRows.readValues(SampleRows.getResource("bytes.npy"), ReadOptions.DEFAULT));
     }
 
@@ -44,14 +44,14 @@ class Hdf5LinksTest {
         "dangling,, target 'nowhere' does not exist"
     })
     void refusesLinkThatLeavesTheFileOrHasNoTarget(String matrix, String labels, String expectedCause) {
-        assertThatThrownBy(() ->
-                        readValues("external", new ReadOptions(splitNames(matrix), List.of(), labels, null, null)))
+        assertThatThrownBy(
+                        () -> readValues("external", SampleRows.selectColumns(splitNames(matrix), List.of(), labels)))
                 .hasMessageContaining(expectedCause);
     }
 
     @Test
     void externalLinkBesideTheOnlyMatrixIsAmbiguous() {
-        assertThatThrownBy(() -> readValues("external", new ReadOptions(List.of(), List.of("train"), null, null, null)))
+        assertThatThrownBy(() -> readValues("external", SampleRows.selectColumns(List.of(), List.of("train"), null)))
                 .hasMessageContainingAll("--vector-column must name one of", "other");
     }
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NormalizationTest {
-    private static final ReadOptions NORMALIZE = SampleRows.createOptions(true, false, false);
+    private static final ReadOptions NORMALIZE = SampleRows.createOptions(true, false);
 
     @TempDir
     Path directory;
@@ -23,7 +23,7 @@ class NormalizationTest {
         assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT))
                 .hasMessageContainingAll("distance=angular", "--normalize");
         assertThat(SampleRows.readValues(file, NORMALIZE)).containsExactly(0.6f, 0.8f, 0, 0, 0, 0, 0, 1);
-        assertThat(SampleRows.readValues(file, SampleRows.createOptions(false, false, false)))
+        assertThat(SampleRows.readValues(file, SampleRows.createOptions(false, false)))
                 .containsExactly(30, 40, 0, 0, 0, 0, 0, 0.5f);
     }
 
@@ -31,7 +31,8 @@ class NormalizationTest {
     void scalesRowsWhoseSquaresAreOutsideTheFloat32Range() throws IOException {
         Path file = Files.writeString(directory.resolve("a.jsonl"), "[3e30, 0]\n[0, -1e-40]\n");
 
-        assertThat(SampleRows.readValues(file, NORMALIZE)).containsExactly(1, 0, 0, -1);
+        assertThat(SampleRows.readValues(file, SampleRows.createOptions(true, true)))
+                .containsExactly(1, 0, 0, -1);
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
-import org.gngtree.formats.reader.ReadOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,8 +15,6 @@ class ParquetColumnsTest {
     @CsvSource({
         "names, x Ridge.Width",
         "names, data.embedding",
-        "names,",
-        "repeated-name,",
         "map, x y",
         "list-names, f.array",
         "list-names, f.bag.values",
@@ -35,7 +32,7 @@ class ParquetColumnsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"id, a, b", "examiner.id, other, other", "KEY, e, f"})
+    @CsvSource({"id, a, b", "examiner.id, other, other"})
     void readsLabelsByTheirFullPath(String column, String expectedFirst, String expectedSecond) throws IOException {
         try (VectorFile.RowCursor cursor = openFile("names", "x", column).openCursor()) {
             assertThat(cursor.readRows(0, 2, new float[2], 0)).containsExactly(expectedFirst, expectedSecond);
@@ -44,10 +41,10 @@ class ParquetColumnsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "nested-list, both hold lists",
-        "decimal-list, both hold lists",
+        "nested-list, all hold lists",
+        "decimal-list, all hold lists",
         "map, is part of a map",
-        "records, list of records"
+        "records, another can hold the vector"
     })
     void storesNoOtherColumnInPlaceOfTheVector(String name, String expectedCause) {
         assertThatThrownBy(() -> openFile(name, null, null)).hasMessageContainingAll(expectedCause, "--vector-column");
@@ -68,7 +65,7 @@ class ParquetColumnsTest {
         List<String> vectorColumns = columns == null ? List.of() : List.of(columns.split(" ", -1));
         return SampleRows.openFile(
                         SampleRows.getResource("columns-" + name + ".parquet"),
-                        new ReadOptions(vectorColumns, List.of(), labelColumn, null, null))
+                        SampleRows.selectColumns(vectorColumns, List.of(), labelColumn))
                 .getFiles()
                 .getFirst();
     }

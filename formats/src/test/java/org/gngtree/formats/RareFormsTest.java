@@ -48,10 +48,9 @@ class RareFormsTest {
     void findsTheDistanceAttributeAmongManyOthers() throws IOException {
         Path file = SampleRows.getResource("layouts-latest.hdf5");
 
-        assertThatThrownBy(
-                        () -> SampleRows.openFile(file, new ReadOptions(List.of("lzf"), List.of(), null, null, null)))
+        assertThatThrownBy(() -> SampleRows.openFile(file, SampleRows.selectColumns(List.of("lzf"), List.of(), null)))
                 .hasMessageContaining("distance=angular");
-        assertThat(SampleRows.readValues(file, new ReadOptions(List.of("gzip"), List.of(), null, null, null)))
+        assertThat(SampleRows.readValues(file, SampleRows.selectColumns(List.of("gzip"), List.of(), null)))
                 .hasSize(SampleRows.ROW_COUNT * SampleRows.DIMENSION);
     }
 
@@ -85,7 +84,7 @@ class RareFormsTest {
     void headerAfterALaterByteOrderMarkIsRefused(String header) throws IOException {
         Path file = Files.writeString(
                 directory.resolve("a.csv"), "\ufeff400,410\n1.5,2.5\n\ufeff" + header + "\n4.5,3.5\n");
-        ReadOptions options = new ReadOptions(List.of(), List.of(), null, true, null);
+        ReadOptions options = ReadOptions.DEFAULT.toBuilder().setHasHeader(true).build();
 
         assertThatThrownBy(() -> SampleRows.readValues(file, options))
                 .isInstanceOf(InvalidVectorFileException.class)
@@ -110,7 +109,7 @@ class RareFormsTest {
     @Test
     void refusesMalformedBytesOnlyInACsvLabel() throws IOException {
         Path file = Files.writeString(
-                directory.resolve("a.csv"), "name,city,x\na,Besançon,[0.5]\n", StandardCharsets.ISO_8859_1);
+                directory.resolve("a.csv"), "name,city,vector\na,Besançon,[0.5]\n", StandardCharsets.ISO_8859_1);
 
         assertThat(readLabels(file, "name")).containsExactly("a");
         assertThatThrownBy(() -> readLabels(file, "city")).hasMessageContainingAll("row 0 ", "not valid UTF-8");
@@ -125,7 +124,7 @@ class RareFormsTest {
     private static void readHdf5(String matrix, String labels) throws IOException {
         SampleRows.readValues(
                 SampleRows.getResource("rare-types.hdf5"),
-                new ReadOptions(List.of(matrix), List.of(), labels, null, null));
+                SampleRows.selectColumns(List.of(matrix), List.of(), labels));
     }
 
     private static List<String> readLabels(Path path, String column) throws IOException {

@@ -7,12 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gngtree.formats.reader.ReadOptions;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,15 +39,18 @@ class RoundingCheckTest {
     void refusesTimestampsUnlessRoundingIsAllowed(String name) throws IOException {
         Path file = SampleRows.getResource(name);
 
-        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT))
+        assertThatThrownBy(() -> SampleRows.readValues(file, SampleRows.INTEGER_OPTIONS))
                 .hasMessageContainingAll(name + ": row 1 has 1700000001 on axis 1", "--allow-rounding");
-        assertThat(SampleRows.readValues(file, SampleRows.createOptions(null, true, false)))
+        assertThat(SampleRows.readValues(file, SampleRows.createOptions(null, true)))
                 .startsWith(0, 1.7e9f, 16, 1.7e9f);
     }
 
     static Stream<Named<IntToDoubleFunction>> listCollapsingAxes() {
         Random random = new Random(1);
         return Stream.of(
+                Named.of("large scale", _ -> random.nextGaussian(0, 1e9)),
+                Named.of("huge scale", _ -> random.nextGaussian(0, 1e30)),
+                Named.of("large constant", _ -> 1.7e9 + 1),
                 Named.of("seconds", row -> 1.7e9 + row),
                 Named.of("fractional seconds with zeros", row -> row % 100 == 0 ? 0 : 1.7e9 + row * 0.0137),
                 Named.of("shuffled seconds", _ -> 1.7e9 + random.nextInt(10_000_000)),
@@ -73,14 +74,11 @@ class RoundingCheckTest {
         Random random = new Random(1);
         return Stream.of(
                 Named.of("normal", _ -> random.nextGaussian()),
-                Named.of("large scale", _ -> random.nextGaussian(0, 1e9)),
-                Named.of("huge scale", _ -> random.nextGaussian(0, 1e30)),
                 Named.of("moderate offset", _ -> random.nextGaussian(1013, 1)),
                 Named.of("saturated", _ -> Math.tanh(random.nextGaussian(0, 10))),
                 Named.of("underflowing", _ -> Math.exp(-random.nextDouble(300))),
                 Named.of("constant with arithmetic errors", row -> row % 2 == 0 ? 0.3 : 0.1 + 0.2),
-                Named.of("large constant", _ -> 1.7e9 + 1),
-                Named.of("hours", row -> 1.7e9 + row * 3600.0));
+                Named.of("large integers that float32 holds", row -> 1.7e9 + row * 128.0));
     }
 
     @ParameterizedTest
@@ -96,15 +94,6 @@ class RoundingCheckTest {
     }
 
     @Test
-    void refusesIntegersThatCollideAcrossFiles() throws IOException {
-        Path first = Files.writeString(directory.resolve("a.csv"), "1700000000\n");
-        Path second = Files.writeString(directory.resolve("b.csv"), "1700000001\n");
-
-        assertThatThrownBy(() -> SampleRows.readValues(VectorFiles.open(List.of(first, second))))
-                .hasMessageContainingAll("b.csv: row 0", "--allow-rounding");
-    }
-
-    @Test
     void refusesIntegersThatCollideAfterManyOthers() {
         double[] values = IntStream.rangeClosed(0, 50_000)
                 .mapToDouble(row -> row < 50_000 ? 1.7e9 + 128 * row : 1.7e9 + 128 * 40_000 + 1)
@@ -117,6 +106,6 @@ class RoundingCheckTest {
         Path file = Files.write(
                 directory.resolve(name),
                 Arrays.stream(values).mapToObj(lineFormat::formatted).toList());
-        return SampleRows.readValues(file, ReadOptions.DEFAULT);
+        return SampleRows.readValues(file, SampleRows.INTEGER_OPTIONS);
     }
 }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 
 /** The same rows in every format. Resources come from {@code write_samples.py}; other files are encoded here. */
@@ -21,6 +22,9 @@ final class SampleRows {
     static final int ROW_COUNT = 300;
     static final int DIMENSION = 4;
     static final int INVALID_ROW = 123;
+
+    static final ReadOptions INTEGER_OPTIONS =
+            ReadOptions.DEFAULT.toBuilder().setAllowsIntegerColumns(true).build();
 
     private SampleRows() {}
 
@@ -62,22 +66,28 @@ final class SampleRows {
         return VectorFiles.open(List.of(LocalFile.describeFile(file)), options);
     }
 
-    static ReadOptions selectLabels(String column) {
-        return new ReadOptions(List.of(), List.of(), column, null, null);
+    static InputFile writeText(Path file, String text) throws IOException {
+        Files.createDirectories(file.getParent());
+        return LocalFile.describeFile(Files.writeString(file, text));
     }
 
-    static ReadOptions createOptions(Boolean normalizes, boolean allowsRounding, boolean allowsIntegerColumns) {
-        return new ReadOptions(
-                List.of(),
-                List.of(),
-                null,
-                null,
-                null,
-                null,
-                normalizes,
-                allowsRounding,
-                allowsIntegerColumns,
-                List.of());
+    static ReadOptions selectLabels(String column) {
+        return selectColumns(List.of(), List.of(), column);
+    }
+
+    static ReadOptions selectColumns(List<String> vectorColumns, List<String> ignoredColumns, String labelColumn) {
+        return INTEGER_OPTIONS.toBuilder()
+                .setVectorColumns(vectorColumns)
+                .setIgnoredColumns(ignoredColumns)
+                .setLabelColumn(labelColumn)
+                .build();
+    }
+
+    static ReadOptions createOptions(Boolean normalizes, boolean allowsRounding) {
+        return INTEGER_OPTIONS.toBuilder()
+                .setNormalizes(normalizes)
+                .setAllowsRounding(allowsRounding)
+                .build();
     }
 
     static float[] readValues(Path file, ReadOptions options) throws IOException {

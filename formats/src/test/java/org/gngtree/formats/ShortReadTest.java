@@ -86,7 +86,8 @@ class ShortReadTest {
 
     /** Returns the text of each row, and then the labels. */
     private static List<String> readRows(InputFile input, String name) throws IOException {
-        ReadOptions options = LABELLED_FILES.contains(name) ? SampleRows.selectLabels("name") : ReadOptions.DEFAULT;
+        ReadOptions options =
+                LABELLED_FILES.contains(name) ? SampleRows.selectLabels("name") : SampleRows.INTEGER_OPTIONS;
         VectorFile file = VectorFiles.open(List.of(input), options).getFiles().getFirst();
         List<String> rows = new ArrayList<>();
         try (VectorFile.RowCursor cursor = file.openCursor()) {

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.gngtree.formats.storage.SourceException;
@@ -38,14 +37,14 @@ class SourceFailureTest {
         while (values == null) {
             try {
                 values = SampleRows.readValues(
-                        VectorFiles.open(List.of(limitReads(file, failureCount)), ReadOptions.DEFAULT));
+                        VectorFiles.open(List.of(limitReads(file, failureCount)), SampleRows.INTEGER_OPTIONS));
             } catch (SourceException expected) {
                 failureCount++;
             }
         }
 
         assertThat(failureCount).isPositive();
-        assertThat(values).isEqualTo(SampleRows.readValues(SampleRows.getResource(name), ReadOptions.DEFAULT));
+        assertThat(values).isEqualTo(SampleRows.readValues(SampleRows.getResource(name), SampleRows.INTEGER_OPTIONS));
     }
 
     @ParameterizedTest
@@ -62,7 +61,7 @@ class SourceFailureTest {
             destination.limit(destination.position() + 1);
         });
 
-        assertThatThrownBy(() -> VectorFiles.open(List.of(input), ReadOptions.DEFAULT))
+        assertThatThrownBy(() -> VectorFiles.open(List.of(input), SampleRows.INTEGER_OPTIONS))
                 .isInstanceOf(SourceException.class);
     }
 

@@ -21,9 +21,7 @@ import org.gngtree.cli.console.ProgressBar;
 import org.gngtree.client.ChunkUploader;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.FileChunks;
-import org.gngtree.formats.LargeIntegers;
 import org.gngtree.formats.VectorFile;
-import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
@@ -57,24 +55,21 @@ final class ChunkTransfer {
     /** Reads the files in this process. */
     void uploadChunks(boolean labelled) throws IOException {
         Set<Integer> storedIndexes = Set.copyOf(session.storedChunkIndexes());
-        if (!storedIndexes.isEmpty()) {
-            // The cursors skip the stored chunks.
-            VectorFiles.checkLargeIntegers(files);
-        }
         int dimension = files.getFirst().dimension();
         long maxFileRowCount =
                 files.stream().mapToLong(VectorFile::rowCount).max().orElseThrow();
         float[] values = new float[(int) Math.min(maxFileRowCount, session.maxChunkRowCount()) * dimension];
         int maxRowBytes = dimension * Float.BYTES + (labelled ? ChunkColumns.MAX_LABEL_BYTES : 0);
-        LargeIntegers largeIntegers = LargeIntegers.createForCommand();
+
         long startNanos = System.nanoTime();
         try (ChunkUploader uploader = new ChunkUploader(client, session, maxRowBytes);
                 ProgressBar progressBar = console.startProgressBar("import")) {
             for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
                 FileChunks chunks = plan.get(fileIndex);
-                try (VectorFile.RowCursor cursor = files.get(fileIndex).openCursor(largeIntegers)) {
+                try (VectorFile.RowCursor cursor = files.get(fileIndex).openCursor()) {
                     for (int index : chunks.listMissingIndexes(storedIndexes)) {
-                        List<String> labels = chunks.readRows(cursor, index, ChunkColumns.MAX_LABEL_BYTES, values);
+                        List<String> labels = chunks.readChunk(cursor, index, ChunkColumns.MAX_LABEL_BYTES, values)
+                                .labels();
                         FloatBuffer rows = FloatBuffer.wrap(values, 0, chunks.getRowCount(index) * dimension);
                         uploader.startUpload(
                                 index,
@@ -93,8 +88,6 @@ final class ChunkTransfer {
 
     /** Has the workers read the files. {@code readSession} returns the current state of the import. */
     void loadOnWorkers(LoadRequest.@Nullable S3Settings s3, Supplier<ImportSession> readSession) throws IOException {
-        // Each worker sees only the rows of its task.
-        VectorFiles.checkLargeIntegers(files);
         LoadRequest request = createLoadRequest(s3);
         CompletableFuture<Void> load =
                 CompletableFuture.runAsync(() -> client.loadFiles(session.id(), request), Thread::startVirtualThread);
@@ -128,7 +121,9 @@ final class ChunkTransfer {
                 options.hasQuotes(),
                 options.normalizes(),
                 options.allowsRounding(),
-                options.columnOrder());
+                options.columnMap(),
+                options.separator(),
+                options.hasUnitsRow());
     }
 
     private static boolean awaitLoad(CompletableFuture<Void> load) throws IOException {

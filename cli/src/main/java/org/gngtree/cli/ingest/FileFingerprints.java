@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Gatherers;
@@ -117,6 +118,17 @@ final class FileFingerprints implements AutoCloseable {
                 options.hasDecimalComma(),
                 Boolean.FALSE.equals(options.hasQuotes()),
                 Boolean.TRUE.equals(options.normalizes())));
+        // The options that release 0.4.0 lacks leave its digests unchanged unless they are set.
+        if (!options.attributeColumns().isEmpty()
+                || !options.columnMap().isEmpty()
+                || options.separator() != null
+                || options.hasUnitsRow()) {
+            text += ApiJson.MAPPER.writeValueAsString(Arrays.asList(
+                    options.attributeColumns(),
+                    new TreeMap<>(options.columnMap()),
+                    options.separator(),
+                    options.hasUnitsRow()));
+        }
         return ContentDigest.digestText(text).substring(0, OPTIONS_DIGEST_LENGTH);
     }
 }

@@ -15,7 +15,6 @@ import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
-import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;
@@ -63,14 +62,14 @@ public final class FileImport {
                 checkFileCount(inputs.size());
             }
             ReadOptions options = settings.readOptions()
-                    .withColumnOrder(existing.map(DatasetStatus::columnNames).orElse(List.of()));
+                    .withSchema(existing.map(DatasetStatus::getSchema).orElse(null));
             FileSelection selection = new FileSelection(settings, options, inputs, fingerprints, identities);
             boolean isComplete = selection.getSelectedFiles().stream().allMatch(file -> file.rowCount() == 0)
                     && (settings.skipsImported() || !selection.getSkippedFiles().isEmpty());
             DatasetStatus status = isComplete && existing.isPresent()
                     ? client.getDataset(settings.dataset())
                     : appendFiles(
-                            concatenateFiles(inputs, selection.getSelectedFiles(), existing),
+                            concatenateFiles(inputs, selection.getSelectedFiles()),
                             selection,
                             fingerprints,
                             identities);
@@ -91,7 +90,7 @@ public final class FileImport {
             throws IOException {
         try (OverlapCheck overlapCheck = new OverlapCheck(client, settings, fingerprints, selection.listNewFiles())) {
             overlapCheck.checkNewFiles(identities, selection.collectReplacedIds());
-            files.listOmissionMessages().forEach(console::printMessage);
+            files.listMessages().forEach(console::printMessage);
             return new ResumableImport(client, console, settings, files, fingerprints, selection::getRecordedName)
                     .completeImport(() -> overlapCheck.checkAddedFiles(() -> listIdentities(findDataset())));
         }
@@ -137,26 +136,13 @@ public final class FileImport {
         }
     }
 
-    private VectorFiles concatenateFiles(
-            List<InputFile> inputs, List<VectorFile> selectedFiles, Optional<DatasetStatus> existing)
+    private static VectorFiles concatenateFiles(List<InputFile> inputs, List<VectorFile> selectedFiles)
             throws IOException {
         checkFileCount(selectedFiles.size());
         if (selectedFiles.isEmpty()) {
             throw new IOException(inputs.getFirst().getLocation() + ": has no rows");
         }
-        VectorFiles files = VectorFiles.concatenateFiles(selectedFiles);
-        if (existing.isPresent() && existing.get().dimension() != files.getDimension()) {
-            // The cluster refuses another dimension too, but cannot name the file.
-            throw new InvalidVectorFileException(
-                    selectedFiles.getFirst().input().getLocation(),
-                    0,
-                    "has dimension %d, but dataset %s has dimension %d"
-                            .formatted(
-                                    files.getDimension(),
-                                    settings.dataset(),
-                                    existing.get().dimension()));
-        }
-        return files;
+        return VectorFiles.concatenateFiles(selectedFiles);
     }
 
     private Optional<DatasetStatus> findDataset() {

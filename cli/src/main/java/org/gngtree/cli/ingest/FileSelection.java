@@ -175,7 +175,14 @@ final class FileSelection {
         try {
             knownFiles
                     .findByRows(
-                            VectorFile.inspectFile(input, settings.readOptions()),
+                            VectorFiles.open(
+                                            List.of(input),
+                                            settings.readOptions().toBuilder()
+                                                    .setAllowsIntegerColumns(true)
+                                                    .setAllowsRounding(true)
+                                                    .build())
+                                    .getFiles()
+                                    .getFirst(),
                             known -> !KnownFiles.hasContentFingerprint(known))
                     .filter(KnownFiles.RowMatch::isCopy)
                     .ifPresent(match -> originals.put(input, match.known()));

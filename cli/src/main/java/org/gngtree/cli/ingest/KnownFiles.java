@@ -69,14 +69,11 @@ final class KnownFiles {
 
     /** Like {@link #findByRows}, but reads the columns of {@code file} as a first import would. */
     Optional<RowMatch> findInOwnColumnOrder(VectorFile file, Predicate<FileIdentity> condition) throws IOException {
-        if (file.options().columnOrder().isEmpty()
+        if (file.options().listStoredNames().isEmpty()
                 || streamCandidates(file.rowCount()).noneMatch(condition)) {
             return Optional.empty();
         }
-        return findByRows(
-                new VectorFile(
-                        file.input(), file.options().withFileOrder(), file.dimension(), file.rowCount(), List.of()),
-                condition);
+        return findByRows(file.bindInFileOrder(), condition);
     }
 
     private Stream<FileIdentity> streamCandidates(long rowCount) {

@@ -58,7 +58,7 @@ final class OverlapCheck implements AutoCloseable {
         newRows.addFiles(files, rowCounter, false);
         compareStoredRows(heldFiles);
         copyCheck.checkFiles();
-        if (files.size() > 1 && files.getFirst().options().labelColumn() == null) {
+        if (files.size() > 1 && files.getFirst().getSchema().labelColumn() == null) {
             new CommandRows(newRows).checkFiles();
         } else if (files.size() > 1) {
             try (NewRows labelledRows = new NewRows()) {

@@ -154,12 +154,7 @@ final class ResumableImport {
     }
 
     private ImportRequest createRequest(Map<String, String> fingerprintsByName) {
-        DatasetSchema schema = new DatasetSchema(
-                files.getDimension(),
-                files.getColumnNames(),
-                settings.readOptions().labelColumn(),
-                List.of(),
-                Boolean.TRUE.equals(settings.readOptions().normalizes()));
+        DatasetSchema schema = files.getSchema();
         return new ImportRequest(
                         files.getDimension(),
                         files.getRowCount(),

@@ -13,8 +13,6 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.formats.VectorFiles;
-import org.gngtree.formats.reader.ReadOptions;
-import org.gngtree.formats.storage.LocalFile;
 import org.gngtree.server.config.JsonErrors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -59,9 +57,8 @@ public final class QueryFile {
         }
     }
 
-    /** Returns one kNN query for each row of the vector file {@code file}. */
-    public static List<Line> readKnnQueries(Path file, ReadOptions options, int k) throws IOException {
-        VectorFiles rows = VectorFiles.open(List.of(LocalFile.describeFile(file)), options);
+    /** Returns one kNN query for each of the {@code rows} of the vector file {@code file}. */
+    public static List<Line> readKnnQueries(Path file, VectorFiles rows, int k) throws IOException {
         int dimension = rows.getDimension();
         List<Line> lines = new ArrayList<>();
         rows.readBlocks(BLOCK_ROW_COUNT, block -> {

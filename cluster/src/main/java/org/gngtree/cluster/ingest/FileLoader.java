@@ -13,6 +13,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -39,8 +40,10 @@ import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.ParquetFooter;
 import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.reader.DecoderLimit;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;
@@ -104,7 +107,15 @@ public final class FileLoader {
                             + " was opened with normalized: " + isNormalized);
         }
         ReadOptions options = createReadOptions(
-                request, openImport.computeDatasetSchema(catalog).vectorColumns());
+                request,
+                new DatasetSchema(
+                        openImport.dimension(),
+                        openImport.computeDatasetSchema(catalog).vectorColumns(),
+                        openImport.getSchema().labelColumn() == null
+                                ? request.labelColumn()
+                                : openImport.getSchema().labelColumn(),
+                        openImport.getSchema().attributeColumns(),
+                        isNormalized));
         List<Task> tasks = createTasks(clientRequest, catalog.revision(), openImport, request, options);
         Map<Integer, WorkerLossLimit> limits = new ConcurrentHashMap<>();
         Function<Integer, WorkerLossLimit> createLimit =
@@ -213,9 +224,7 @@ public final class FileLoader {
 
     /** Returns the first file that can have column names, if neither the request nor the catalog gives their order. */
     private static LoadRequest.@Nullable SourceFile findFirstTable(LoadRequest request, ReadOptions options) {
-        if (request.columnOrder() != null
-                || !options.columnOrder().isEmpty()
-                || !options.vectorColumns().isEmpty()) {
+        if (!options.listStoredNames().isEmpty() || !options.vectorColumns().isEmpty()) {
             return null;
         }
         return request.files().stream()
@@ -224,19 +233,23 @@ public final class FileLoader {
                 .orElse(null);
     }
 
-    private static ReadOptions createReadOptions(LoadRequest request, List<String> defaultColumnOrder) {
-        return new ReadOptions(
-                ImportLimits.validateList("vector_columns", request.vectorColumns()),
-                ImportLimits.validateList("ignored_columns", request.ignoredColumns()),
-                request.labelColumn(),
-                request.header(),
-                request.decimalComma(),
-                request.quotes(),
-                request.normalize(),
-                Boolean.TRUE.equals(request.allowRounding()),
-                /* allowsIntegerColumns= */ false,
-                ImportLimits.validateList(
-                        "column_order", Objects.requireNonNullElse(request.columnOrder(), defaultColumnOrder)));
+    private static ReadOptions createReadOptions(LoadRequest request, DatasetSchema schema) {
+        Map<String, String> columnMap = Objects.requireNonNullElse(request.columnMap(), Map.of());
+        ImportLimits.validateList("column_map", new ArrayList<>(columnMap.values()));
+        return ReadOptions.DEFAULT.toBuilder()
+                .setVectorColumns(ImportLimits.validateList("vector_columns", request.vectorColumns()))
+                .setIgnoredColumns(ImportLimits.validateList("ignored_columns", request.ignoredColumns()))
+                .setLabelColumn(request.labelColumn())
+                .setColumnMap(columnMap)
+                .setSeparator(request.separator())
+                .setHasHeader(request.header())
+                .setHasDecimalComma(request.decimalComma())
+                .setHasQuotes(request.quotes())
+                .setHasUnitsRow(Boolean.TRUE.equals(request.unitsRow()))
+                .setNormalizes(request.normalize())
+                .setAllowsRounding(Boolean.TRUE.equals(request.allowRounding()))
+                .setSchema(schema)
+                .build();
     }
 
     private boolean runTask(Task task) {
@@ -248,8 +261,7 @@ public final class FileLoader {
         InputFile input = sources.describeFile(file.location(), file.revision(), task.s3Access());
         DecoderLimit limit = createDecoderLimit();
         long decoderBytes = estimateDecoderBytes(input, task.options(), limit);
-        VectorFile vectorFile =
-                new VectorFile(input, resolveOptions(task, limit), dimension, file.rowCount(), List.of());
+        VectorFile vectorFile = new VectorFile(input, resolveOptions(task, limit), file.rowCount());
         if (task.chunkIndexes().isEmpty()) {
             try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes)) {
                 long rowCount = sources.runRead(() ->
@@ -284,9 +296,28 @@ public final class FileLoader {
         InputFile input = sources.describeFile(source.location(), source.revision(), task.s3Access());
         try (var _ =
                 node.memory().reserveBytes(MemoryPool.DECODERS, estimateDecoderBytes(input, task.options(), limit))) {
-            List<String> names = sources.runRead(
-                    () -> VectorFile.readHeader(input, task.options()).columnNames());
-            return names.size() > 1 ? task.options().withColumnOrder(names) : task.options();
+            ReadOptions firstOptions = task.options().toBuilder()
+                    .setSchema(null)
+                    .setAllowsIntegerColumns(true)
+                    .build();
+            List<String> names = sources.runRead(() -> {
+                try {
+                    return VectorFiles.proposeSchema(List.of(input), firstOptions, limit)
+                            .map(DatasetSchema::vectorColumns)
+                            .orElse(List.of());
+                } catch (InvalidVectorFileException _) {
+                    // The task of that file reports the refusal, unless the import's schema resolves it.
+                    return List.<String>of();
+                }
+            });
+            DatasetSchema schema = Objects.requireNonNull(task.options().schema());
+            return task.options()
+                    .withSchema(new DatasetSchema(
+                            schema.dimension(),
+                            names,
+                            schema.labelColumn(),
+                            schema.attributeColumns(),
+                            schema.normalized()));
         }
     }
 
@@ -309,7 +340,7 @@ public final class FileLoader {
     private void loadChunk(Task task, VectorFile.RowCursor cursor, int index, int dimension) {
         int rowCount = task.chunks().getRowCount(index);
         long rowBytes = (long) rowCount * dimension * Float.BYTES;
-        long maxLabelBytes = task.options().labelColumn() == null
+        long maxLabelBytes = Objects.requireNonNull(task.options().schema()).labelColumn() == null
                 ? 0
                 : Math.min((long) rowCount * ChunkColumns.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES);
         try (MemoryBudget.Reservation reservation = node.memory()

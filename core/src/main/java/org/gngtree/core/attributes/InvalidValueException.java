@@ -10,7 +10,7 @@ public final class InvalidValueException extends IllegalArgumentException {
     @Serial
     private static final long serialVersionUID = 1;
 
-    InvalidValueException(String predicate) {
+    public InvalidValueException(String predicate) {
         super(predicate);
     }
 }

@@ -1,130 +1,208 @@
 package org.gngtree.formats.reader;
 
 import java.util.List;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.Map;
+import org.gngtree.api.DatasetSchema;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects what to read from a file, and resolves its ambiguities. Columns are CSV and Parquet columns, JSON fields, HDF5
- * datasets and the arrays of an {@code .npz} file.
+ * datasets, the arrays of an {@code .npz} file and partition directories.
  *
- * @param vectorColumns the columns whose values, concatenated, form the vector; if empty, the format's default
- * @param ignoredColumns columns to exclude from that default
- * @param hasHeader whether a CSV file has a header; detected if null
- * @param hasDecimalComma whether the decimal mark of a CSV file is a comma; detected if null
- * @param hasQuotes whether {@code "} encloses CSV fields; if null it does, but a field that encloses rows is refused
+ * @param vectorColumns the columns whose values, concatenated, form the vector; if empty, the schema's or the default
+ * @param ignoredColumns columns to exclude from that default, or the schema's label and attributes that the files lack
+ * @param attributeColumns attributes beside the schema's, each as {@code NAME} or {@code NAME:TYPE}
+ * @param columnMap the file's name of a column, by its name in the schema
+ * @param separator the field separator of delimited text, as a word or a character; detected if null
+ * @param hasHeader whether delimited text has a header; detected if null
+ * @param hasDecimalComma whether the decimal mark of delimited text is a comma; detected if null
+ * @param hasQuotes whether {@code "} encloses fields; if null it does, but a field that encloses rows is refused
+ * @param hasUnitsRow whether to skip one line without numbers below the header
  * @param normalizes whether to scale each row to length 1; if null, a file marked as not Euclidean is refused
- * @param allowsRounding whether to accept an axis whose distinct values collapse in float32
- * @param allowsIntegerColumns whether the default vector may include columns whose values resemble identifiers
- * @param columnOrder the names of the dataset's axes, if known; a file with these columns is read in this order
- * @param keepsFileOrder whether {@code columnOrder} only identifies the header, and the columns are read as they are written
+ * @param allowsRounding whether to accept values that float32 changes by 1 or more, or makes equal
+ * @param allowsIntegerColumns whether the default vector may include columns without a fraction
+ * @param isQuery whether the rows are queries, whose answers are matched to them by position
+ * @param isFirstFile whether the file may be the first of its dataset, whose comments no earlier file contradicts
+ * @param schema the schema to which the file is bound; null if it is yet to be proposed
  */
 public record ReadOptions(
         List<String> vectorColumns,
         List<String> ignoredColumns,
         @Nullable String labelColumn,
+        List<String> attributeColumns,
+        Map<String, String> columnMap,
+        @Nullable String separator,
         @Nullable Boolean hasHeader,
         @Nullable Boolean hasDecimalComma,
         @Nullable Boolean hasQuotes,
+        boolean hasUnitsRow,
         @Nullable Boolean normalizes,
         boolean allowsRounding,
         boolean allowsIntegerColumns,
-        List<String> columnOrder,
-        boolean keepsFileOrder) {
-    public static final ReadOptions DEFAULT = new ReadOptions(List.of(), List.of(), null, null, null);
+        boolean isQuery,
+        boolean isFirstFile,
+        @Nullable DatasetSchema schema) {
+    public static final ReadOptions DEFAULT = new Builder().build();
 
-    /** Reads named columns in the order {@code columnOrder}. */
-    public ReadOptions(
-            List<String> vectorColumns,
-            List<String> ignoredColumns,
-            @Nullable String labelColumn,
-            @Nullable Boolean hasHeader,
-            @Nullable Boolean hasDecimalComma,
-            @Nullable Boolean hasQuotes,
-            @Nullable Boolean normalizes,
-            boolean allowsRounding,
-            boolean allowsIntegerColumns,
-            List<String> columnOrder) {
-        this(
-                vectorColumns,
-                ignoredColumns,
-                labelColumn,
-                hasHeader,
-                hasDecimalComma,
-                hasQuotes,
-                normalizes,
-                allowsRounding,
-                allowsIntegerColumns,
-                columnOrder,
-                false);
+    public ReadOptions withSchema(@Nullable DatasetSchema newSchema) {
+        return toBuilder().setSchema(newSchema).build();
     }
 
-    /** Selects columns and a CSV layout, with the defaults of all other options. */
-    public ReadOptions(
-            List<String> vectorColumns,
-            List<String> ignoredColumns,
-            @Nullable String labelColumn,
-            @Nullable Boolean hasHeader,
-            @Nullable Boolean hasDecimalComma) {
-        this(
-                vectorColumns,
-                ignoredColumns,
-                labelColumn,
-                hasHeader,
-                hasDecimalComma,
-                null,
-                null,
-                false,
-                false,
-                List.of());
+    /** Returns the vector columns of the schema, or an empty list if it has no names or does not exist. */
+    public List<String> listStoredNames() {
+        return schema == null ? List.of() : schema.vectorColumns();
     }
 
-    public ReadOptions withColumnOrder(List<String> names) {
-        return withOrder(names, keepsFileOrder);
+    /** Refuses rows whose {@code dimension} is not the schema's. */
+    public void checkDimension(String location, int dimension) throws InvalidVectorFileException {
+        if (schema != null && dimension != schema.dimension()) {
+            throw new InvalidVectorFileException(
+                    location,
+                    0,
+                    "has dimension " + dimension + ", but the dataset or the first file has dimension "
+                            + schema.dimension());
+        }
     }
 
-    public ReadOptions withFileOrder() {
-        return withOrder(columnOrder, /* isFileOrderKept= */ true);
+    public Builder toBuilder() {
+        return new Builder()
+                .setVectorColumns(vectorColumns)
+                .setIgnoredColumns(ignoredColumns)
+                .setLabelColumn(labelColumn)
+                .setAttributeColumns(attributeColumns)
+                .setColumnMap(columnMap)
+                .setSeparator(separator)
+                .setHasHeader(hasHeader)
+                .setHasDecimalComma(hasDecimalComma)
+                .setHasQuotes(hasQuotes)
+                .setHasUnitsRow(hasUnitsRow)
+                .setNormalizes(normalizes)
+                .setAllowsRounding(allowsRounding)
+                .setAllowsIntegerColumns(allowsIntegerColumns)
+                .setIsQuery(isQuery)
+                .setIsFirstFile(isFirstFile)
+                .setSchema(schema);
     }
 
-    public ReadOptions withDefaultColumns() {
-        return withOnlyIgnoredColumns(List.of());
-    }
+    /** Has one method for each component of {@link ReadOptions}. */
+    public static final class Builder {
+        private List<String> vectorColumns = List.of();
+        private List<String> ignoredColumns = List.of();
+        private @Nullable String labelColumn;
+        private List<String> attributeColumns = List.of();
+        private Map<String, String> columnMap = Map.of();
+        private @Nullable String separator;
+        private @Nullable Boolean hasHeader;
+        private @Nullable Boolean hasDecimalComma;
+        private @Nullable Boolean hasQuotes;
+        private boolean hasUnitsRow;
+        private @Nullable Boolean normalizes;
+        private boolean allowsRounding;
+        private boolean allowsIntegerColumns;
+        private boolean isQuery;
+        private boolean isFirstFile;
+        private @Nullable DatasetSchema schema;
 
-    public ReadOptions withOnlyIgnoredColumns(List<String> names) {
-        return new ReadOptions(
-                List.of(),
-                names,
-                null,
-                hasHeader,
-                hasDecimalComma,
-                hasQuotes,
-                normalizes,
-                allowsRounding,
-                allowsIntegerColumns,
-                columnOrder,
-                keepsFileOrder);
-    }
+        private Builder() {}
 
-    private ReadOptions withOrder(List<String> names, boolean isFileOrderKept) {
-        return new ReadOptions(
-                vectorColumns,
-                ignoredColumns,
-                labelColumn,
-                hasHeader,
-                hasDecimalComma,
-                hasQuotes,
-                normalizes,
-                allowsRounding,
-                allowsIntegerColumns,
-                names,
-                isFileOrderKept);
-    }
+        public Builder setVectorColumns(List<String> value) {
+            vectorColumns = value;
+            return this;
+        }
 
-    public List<String> listNamedColumns() {
-        return Stream.of(vectorColumns.stream(), ignoredColumns.stream(), Stream.ofNullable(labelColumn))
-                .flatMap(Function.identity())
-                .toList();
+        public Builder setIgnoredColumns(List<String> value) {
+            ignoredColumns = value;
+            return this;
+        }
+
+        public Builder setLabelColumn(@Nullable String value) {
+            labelColumn = value;
+            return this;
+        }
+
+        public Builder setAttributeColumns(List<String> value) {
+            attributeColumns = value;
+            return this;
+        }
+
+        public Builder setColumnMap(Map<String, String> value) {
+            columnMap = value;
+            return this;
+        }
+
+        public Builder setSeparator(@Nullable String value) {
+            separator = value;
+            return this;
+        }
+
+        public Builder setHasHeader(@Nullable Boolean value) {
+            hasHeader = value;
+            return this;
+        }
+
+        public Builder setHasDecimalComma(@Nullable Boolean value) {
+            hasDecimalComma = value;
+            return this;
+        }
+
+        public Builder setHasQuotes(@Nullable Boolean value) {
+            hasQuotes = value;
+            return this;
+        }
+
+        public Builder setHasUnitsRow(boolean value) {
+            hasUnitsRow = value;
+            return this;
+        }
+
+        public Builder setNormalizes(@Nullable Boolean value) {
+            normalizes = value;
+            return this;
+        }
+
+        public Builder setAllowsRounding(boolean value) {
+            allowsRounding = value;
+            return this;
+        }
+
+        public Builder setAllowsIntegerColumns(boolean value) {
+            allowsIntegerColumns = value;
+            return this;
+        }
+
+        public Builder setIsQuery(boolean value) {
+            isQuery = value;
+            return this;
+        }
+
+        public Builder setIsFirstFile(boolean value) {
+            isFirstFile = value;
+            return this;
+        }
+
+        public Builder setSchema(@Nullable DatasetSchema value) {
+            schema = value;
+            return this;
+        }
+
+        public ReadOptions build() {
+            return new ReadOptions(
+                    vectorColumns,
+                    ignoredColumns,
+                    labelColumn,
+                    attributeColumns,
+                    columnMap,
+                    separator,
+                    hasHeader,
+                    hasDecimalComma,
+                    hasQuotes,
+                    hasUnitsRow,
+                    normalizes,
+                    allowsRounding,
+                    allowsIntegerColumns,
+                    isQuery,
+                    isFirstFile,
+                    schema);
+        }
     }
 }

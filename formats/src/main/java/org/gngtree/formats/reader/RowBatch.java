@@ -3,6 +3,7 @@ package org.gngtree.formats.reader;
 import java.nio.DoubleBuffer;
 import java.nio.FloatBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param values receives the float32 values, from {@code offset}
  * @param exactValues receives the values before rounding; null if no check needs them
+ * @param attributes each receives the values of one attribute, and throws {@link org.gngtree.core.attributes.InvalidValueException} for one of another type
  */
 public record RowBatch(
-        int dimension, float[] values, int offset, double @Nullable [] exactValues, List<String> labels) {
+        int dimension,
+        float[] values,
+        int offset,
+        double @Nullable [] exactValues,
+        List<String> labels,
+        List<Consumer<@Nullable Object>> attributes) {
     public void setValue(int index, double value) {
         values[offset + index] = (float) value;
         if (exactValues != null) {

@@ -6,8 +6,7 @@ import java.util.List;
 import org.gngtree.core.data.RowBlock;
 
 /**
- * One pass over the rows of one file, which either counts or reads them. A reader checks the file's structure; {@link
- * VectorFile} checks the values.
+ * One pass over the rows of one file, which either counts or reads them. A reader checks the file's structure; its caller checks the values.
  */
 public interface RowReader extends Closeable {
     static int checkDimension(String location, long dimension) throws InvalidVectorFileException {
@@ -20,29 +19,17 @@ public interface RowReader extends Closeable {
         return (int) dimension;
     }
 
+    /** Returns 0 for a table without rows. */
     int getDimension();
 
-    /** Returns the names of the columns that form the vector, if the format has any. */
-    default List<String> getColumnNames() {
-        return List.of();
+    /** Returns the columns that the file supplies. By default it is a matrix, which is read by position. */
+    default FileColumns getColumns(ReadOptions options) {
+        return new FileColumns(options.listStoredNames(), ValueColumns.selectColumns(options, _ -> false), List.of());
     }
 
-    /** Returns the column of each axis if the vector is, by default, all scalar columns; otherwise an empty list. */
-    default List<String> getDefaultScalarColumns() {
+    /** Describes what was omitted from the rows that were read or counted, apart from {@link FileColumns#omittedNames}. */
+    default List<String> listMessages() {
         return List.of();
-    }
-
-    /** Refuses the default vector if a column that reading the rows does not decode could be meant. Must precede them. */
-    default void checkUnreadColumns(ReadOptions options) throws IOException {}
-
-    /** Returns the lines of text that {@link TitleOrderCheck} compares. */
-    default List<String> getTitles() {
-        return List.of();
-    }
-
-    /** Returns the message of {@link OmittedColumns} for the rows that were read, or an empty string. */
-    default String describeOmittedColumns(ReadOptions options) {
-        return "";
     }
 
     /** Returns whether float32 represents every value that the file's types allow. */
@@ -56,9 +43,9 @@ public interface RowReader extends Closeable {
     /** Stores the next {@code rowCount} rows, and their labels if there is a label column. The rows must exist. */
     void readRows(int rowCount, RowBatch batch) throws IOException;
 
-    /** Stores up to {@code maxRowCount} rows from row 0, and returns their number. {@link #countRows} may follow. */
-    default int readFirstRows(int maxRowCount, RowBatch batch) throws IOException {
-        int rowCount = (int) Math.min(maxRowCount, countRows());
+    /** Stores up to {@code maxRowCount} rows from the current position {@code nextRow}, and returns their number. {@link #countRows} may follow. */
+    default int readAvailableRows(long nextRow, int maxRowCount, RowBatch batch) throws IOException {
+        int rowCount = (int) Math.min(maxRowCount, countRows() - nextRow);
         if (rowCount > 0) {
             readRows(rowCount, batch);
         }

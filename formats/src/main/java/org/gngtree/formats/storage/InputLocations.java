@@ -61,12 +61,6 @@ public final class InputLocations {
             }
             files.addAll(matches);
         }
-        reportPaths(
-                "omitted the values of partition columns in directory names",
-                files.stream()
-                        .flatMap(file -> PartitionPaths.parseValues(file.getLocation()).keySet().stream())
-                        .distinct()
-                        .toList());
         return omitAliases(files);
     }
 
