@@ -63,6 +63,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [import-compatibility](import-compatibility.md) | Which files of release 0.3.0 stay refused |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
+| | [readers-execute-a-schema](readers-execute-a-schema.md) | Readers bind files to a schema instead of inferring one |
 | | [stored-schema](stored-schema.md) | One schema per dataset, which the catalog enforces |
 | | [identity-at-commit](identity-at-commit.md) | Skipping held files at the commit, instead of acknowledging imports |
 | | [file-identity](file-identity.md) | Content digests, remembered removals and stalled sources |
