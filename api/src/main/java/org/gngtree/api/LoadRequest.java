@@ -24,7 +24,8 @@ public record LoadRequest(
         @Nullable Boolean allowRounding,
         @Nullable Map<String, String> columnMap,
         @Nullable String separator,
-        @Nullable Boolean unitsRow) {
+        @Nullable Boolean unitsRow,
+        @Nullable Boolean allowIntegerColumns) {
 
     /** Uses the defaults of the other read options. */
     public LoadRequest(
@@ -43,6 +44,7 @@ public record LoadRequest(
                 header,
                 decimalComma,
                 s3,
+                null,
                 null,
                 null,
                 null,

@@ -7,9 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.api.LoadRequest;
+import org.gngtree.api.MatchedFile;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
@@ -18,7 +22,6 @@ import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The workers check the files of a {@code load} request that no command has inspected. */
 class DirectLoadIT extends ImportFixture {
@@ -51,18 +54,62 @@ class DirectLoadIT extends ImportFixture {
     }
 
     @Test
-    @ExpectedToFail("K230: a first file without column names makes a load read all tables by position")
-    void tablesAfterAHeaderlessFileAreReadInOneColumnOrder() throws IOException {
-        long importId = loadFiles(
-                2,
-                1,
-                writeFile("0.csv", "0.5,1.5\n"),
-                writeFile("1.csv", "x,y\n1.5,2.5\n"),
-                writeFile("2.csv", "y,x\n4.5,3.5\n"));
+    void tableAfterAHeaderlessFileIsRefused() throws IOException {
+        Path headerless = writeFile("0.csv", "0.5,1.5\n");
+        Path table = writeFile("1.csv", "y,x\n4.5,3.5\n");
 
+        assertThatThrownBy(() -> loadFiles(2, 1, headerless, table))
+                .hasMessageContainingAll("1.csv", "--vector-column");
+    }
+
+    @Test
+    void loadStoresItsSchemaAndLaterLoadsObeyIt() throws IOException {
+        Path renamed = writeFile("3.csv", "b,a\n6.5,5.5\n");
         try (GngTreeClient client = createClient()) {
-            client.commitImport(importId, 3);
-            assertThat(client.getRow(dataset, 2).vector()).containsExactly(3.5f, 4.5f);
+            assertThat(client.commitImport(loadFiles(2, 1, writeFile("1.csv", "x,y\n1.5,2.5\n")), 1)
+                            .columnNames())
+                    .containsExactly("x", "y");
+            Path copy = writeFile("2.csv", "y,note,x\n2.5,a,1.5\n");
+
+            assertThat(client.commitImport(loadFiles(2, 1, copy), 1).matchedFiles())
+                    .containsExactly(new MatchedFile(copy.toString(), MatchedFile.Outcome.SKIPPED, 1));
+            assertThatThrownBy(() -> loadFiles(2, 1, renamed)).hasMessageContaining("--column-map");
+        }
+    }
+
+    @Test
+    void loadReadsTheLabelColumnOfTheDataset() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "name,x,y\na,1.5,2.5\n"), "--label-column=name"), 1);
+        try (GngTreeClient client = createClient()) {
+            client.commitImport(loadFiles(2, 1, writeFile("2.csv", "y,x,name\n4.5,3.5,b\n")), 1);
+
+            assertThat(client.listFiles(dataset))
+                    .extracting(ImportedFile::labelled)
+                    .containsExactly(true, true);
+        }
+    }
+
+    @Test
+    void repeatedLoadCannotEndAFileAtAStoredChunk() throws IOException {
+        try (GngTreeClient client = createClient()) {
+            ImportSession session = client.beginImport(dataset, new ImportRequest(2, 0), null);
+            int chunkRowCount = session.maxChunkRowCount();
+            String path = writeFile("1.csv", formatRows(0, chunkRowCount + 2)).toString();
+            IntConsumer loadRows = rowCount -> client.loadFiles(
+                    session.id(),
+                    new LoadRequest(
+                            List.of(new LoadRequest.SourceFile(path, path, null, rowCount)),
+                            null,
+                            null,
+                            null,
+                            null,
+                            null,
+                            null));
+            loadRows.accept(chunkRowCount + 2);
+
+            assertThatThrownBy(() -> loadRows.accept(chunkRowCount)).hasMessageContaining("but row_count is");
+            assertThatThrownBy(() -> loadRows.accept(chunkRowCount + 1))
+                    .hasMessageContaining("another name or row_count");
         }
     }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -17,6 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.cli.loopback.FreePorts;
+import org.gngtree.client.ClientOptions;
+import org.gngtree.client.GngTreeClient;
 import org.gngtree.core.io.DurableFiles;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ClusterInitializer;
@@ -168,7 +171,7 @@ class StoredReleaseIT {
         }
     }
 
-    private void checkDataset(String dataset) {
+    private void checkDataset(String dataset) throws IOException {
         checkVersion(dataset, 1, BOTH_FILES);
         checkVersion(dataset, 2, KEPT_FILE);
         checkVersion(dataset, 3, BOTH_FILES);
@@ -200,6 +203,35 @@ class StoredReleaseIT {
                 "--json");
         assertThat(repetition.parseJson().get("row_count").asLong()).isEqualTo(400);
         assertThat(repetition.err()).contains("skipped 1 of 2 files", "removed.csv, which was removed");
+        checkNightlyImports(dataset);
+    }
+
+    /** Only release 0.1.0 has recorded no column names, so only its datasets need them once. */
+    private void checkNightlyImports(String dataset) throws IOException {
+        Path kept = directory.resolve("kept.csv");
+        List<String> names = List.of(Files.readAllLines(kept).getFirst().split(",", -1));
+        List<Object> command = new ArrayList<>(List.of("dataset", "import", dataset, kept));
+        List<String> options = new ArrayList<>(List.of("--label-column=name"));
+        if (fetchJson("dataset", "status", dataset).get("column_names").isEmpty()) {
+            options.add("--vector-column=" + String.join(",", names.subList(1, names.size())));
+        }
+        for (int night = 1; night <= 2; night++) {
+            String text =
+                    String.join(",", names.reversed()) + "\n" + "0.5,".repeat(names.size() - 2) + night + ",label\n";
+            command.add(Files.writeString(directory.resolve("night-" + night + ".csv"), text));
+            Object[] arguments =
+                    Stream.concat(command.stream(), options.stream()).toArray();
+            assertThat(fetchJson(arguments).get("label_column").asString()).isEqualTo("name");
+            assertThat(fetchJson(arguments).get("row_count").asLong()).isEqualTo(400 + night);
+            try (GngTreeClient client = new GngTreeClient(ClientOptions.create(List.of(endpoints.split(",", -1))))) {
+                assertThat(client.getRow(
+                                        dataset,
+                                        client.listFiles(dataset).getLast().firstId())
+                                .vector())
+                        .startsWith(night, 0.5f);
+            }
+            options.clear();
+        }
     }
 
     private void checkVersion(String dataset, long version, List<String> inputFiles) {

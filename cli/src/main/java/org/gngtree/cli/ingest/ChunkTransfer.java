@@ -123,7 +123,8 @@ final class ChunkTransfer {
                 options.allowsRounding(),
                 options.columnMap(),
                 options.separator(),
-                options.hasUnitsRow());
+                options.hasUnitsRow(),
+                options.allowsIntegerColumns());
     }
 
     private static boolean awaitLoad(CompletableFuture<Void> load) throws IOException {

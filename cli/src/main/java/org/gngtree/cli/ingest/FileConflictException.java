@@ -11,4 +11,11 @@ final class FileConflictException extends IOException {
     FileConflictException(InputFile input, String dataset, long heldId, String heldName, String relation) {
         super(FileIdentity.describeConflict(input.getLocation(), dataset, heldId, heldName, relation));
     }
+
+    /** Returns a refusal that only {@code --skip-imported} makes. */
+    static FileConflictException createOverlap(
+            InputFile input, String dataset, long heldId, String heldName, String relation) {
+        return new FileConflictException(
+                input, dataset, heldId, heldName, relation + ". Omit --skip-imported if they are independent");
+    }
 }

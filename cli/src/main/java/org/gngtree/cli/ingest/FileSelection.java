@@ -287,6 +287,11 @@ final class FileSelection {
                 .map(inspectedFiles::get)
                 .filter(Objects::nonNull)
                 .forEach(selectedFiles::add);
+        if (selectedFiles.stream().map(VectorFile::getSchema).distinct().count() > 1) {
+            // Separate inspections have proposed different schemas, but an import has one.
+            selectedFiles.clear();
+            selectedFiles.addAll(VectorFiles.inspectFiles(selectedInputs, options, List.copyOf(originals.keySet())));
+        }
     }
 
     /** Refuses an input that is no copy, although a file that stays in the dataset has its bytes or its vectors. */

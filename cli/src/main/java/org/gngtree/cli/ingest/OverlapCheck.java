@@ -146,7 +146,8 @@ final class OverlapCheck implements AutoCloseable {
     }
 
     private IOException createError(VectorFile file, FileIdentity known, String relation) {
-        return new FileConflictException(file.input(), settings.dataset(), known.id(), known.name(), relation);
+        return FileConflictException.createOverlap(
+                file.input(), settings.dataset(), known.id(), known.name(), relation);
     }
 
     @Override

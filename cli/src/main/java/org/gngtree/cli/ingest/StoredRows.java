@@ -166,6 +166,6 @@ final class StoredRows extends AnchoredRows {
 
     @Override
     IOException createError(VectorFile file, ImportedFile known, String relation) {
-        return new FileConflictException(file.input(), dataset, known.id(), known.name(), relation);
+        return FileConflictException.createOverlap(file.input(), dataset, known.id(), known.name(), relation);
     }
 }

@@ -6,14 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkColumns;
-import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -26,7 +22,6 @@ import org.gngtree.cluster.catalog.SequenceDigest;
 import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.column.ColumnUpload;
-import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
@@ -38,12 +33,9 @@ import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.formats.FileChunks;
-import org.gngtree.formats.ParquetFooter;
 import org.gngtree.formats.VectorFile;
-import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.reader.DecoderLimit;
-import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;
@@ -66,6 +58,7 @@ public final class FileLoader {
     private final NodeContext node;
     private final ImportService imports;
     private final SourceReader sources;
+    private final LoadSchemas schemas;
     private final ChunkWriter chunkWriter;
     private final ColumnFileStore columnStore;
 
@@ -84,6 +77,7 @@ public final class FileLoader {
         Semaphore permits = new Semaphore(node.getTaskSlotCount(), true);
 
         node.rpc().registerHandler(LOAD, task -> Tasks.runWithPermit(permits, () -> runTask(task)));
+        schemas = new LoadSchemas(node, sources, permits);
         WorkerLossLimit.registerProbe(node);
     }
 
@@ -106,34 +100,10 @@ public final class FileLoader {
                     "normalize must be " + isNormalized + ", because import " + importId
                             + " was opened with normalized: " + isNormalized);
         }
-        ReadOptions options = createReadOptions(
-                request,
-                new DatasetSchema(
-                        openImport.dimension(),
-                        openImport.computeDatasetSchema(catalog).vectorColumns(),
-                        openImport.getSchema().labelColumn() == null
-                                ? request.labelColumn()
-                                : openImport.getSchema().labelColumn(),
-                        openImport.getSchema().attributeColumns(),
-                        isNormalized));
-        List<Task> tasks = createTasks(clientRequest, catalog.revision(), openImport, request, options);
-        Map<Integer, WorkerLossLimit> limits = new ConcurrentHashMap<>();
-        Function<Integer, WorkerLossLimit> createLimit =
-                index -> new WorkerLossLimit(node, tasks.get(index).file().location(), tasks.size() == 1);
-        Runnable checkOpen = () -> node.getCatalog().requireOpenImport(openImport.id());
-        try {
-            new TaskDispatcher<Boolean>(
-                            node,
-                            /* allowsStealing= */ true,
-                            (worker, index) -> limits.computeIfAbsent(index, createLimit)
-                                    .callWorker(worker, LOAD, tasks.get(index), checkOpen),
-                            (index, _) -> limits.remove(index))
-                    .runTasks(IntStream.range(0, tasks.size()).boxed().toList(), checkOpen);
-        } catch (ApiException error) {
-            // The dispatcher reports the last failure, which can be a retryable one of a concurrent attempt.
-            limits.values().forEach(WorkerLossLimit::checkNotRefused);
-            throw error;
-        }
+        ReadOptions options = schemas.declareSchema(clientRequest, catalog, openImport, request);
+        List<Task> tasks = createTasks(clientRequest, node.getCatalog().revision(), openImport, request, options);
+        WorkerLossLimit.runTasks(
+                node, importId, LOAD, tasks, task -> task.file().location());
     }
 
     private static void checkFiles(Import openImport, LoadRequest request) {
@@ -154,6 +124,7 @@ public final class FileLoader {
                     (ImportLimits.MAX_CHUNK_COUNT - chunkCount) * openImport.maxChunkRowCount());
             chunkCount += Math.ceilDiv(file.rowCount(), openImport.maxChunkRowCount());
         }
+        ImportLimits.reserveTaskMemory(chunkCount);
     }
 
     private static List<Task> createTasks(
@@ -161,15 +132,14 @@ public final class FileLoader {
         S3Access s3Access = SourceReader.convertSettings(request.s3());
         List<FileChunks> plan = FileChunks.planChunks(
                 request.files().stream().map(LoadRequest.SourceFile::rowCount).toList(), openImport.maxChunkRowCount());
-        ImportLimits.reserveTaskMemory(plan.getLast().getEndIndex());
-        LoadRequest.SourceFile firstTable = findFirstTable(request, options);
+
+        ReadOptions laterOptions = options.toBuilder().setIsFirstFile(false).build();
         List<Task> tasks = new ArrayList<>();
         for (int fileIndex = 0; fileIndex < plan.size(); fileIndex++) {
             LoadRequest.SourceFile file = request.files().get(fileIndex);
             FileChunks chunks = plan.get(fileIndex);
             List<Integer> missingIndexes =
                     chunks.listMissingIndexes(openImport.chunks().keySet());
-            LoadRequest.SourceFile orderSource = hasRandomAccess(file) || file.equals(firstTable) ? null : firstTable;
             checkStoredChunks(openImport, file, chunks);
             for (List<Integer> indexes : groupIndexes(file, chunks, missingIndexes)) {
                 tasks.add(new Task(
@@ -177,8 +147,7 @@ public final class FileLoader {
                         revision,
                         openImport.id(),
                         file,
-                        options,
-                        orderSource,
+                        fileIndex == 0 ? options : laterOptions,
                         s3Access,
                         chunks,
                         indexes));
@@ -222,36 +191,6 @@ public final class FileLoader {
                 .isPresent();
     }
 
-    /** Returns the first file that can have column names, if neither the request nor the catalog gives their order. */
-    private static LoadRequest.@Nullable SourceFile findFirstTable(LoadRequest request, ReadOptions options) {
-        if (!options.listStoredNames().isEmpty() || !options.vectorColumns().isEmpty()) {
-            return null;
-        }
-        return request.files().stream()
-                .filter(file -> file.rowCount() > 0 && !hasRandomAccess(file))
-                .findFirst()
-                .orElse(null);
-    }
-
-    private static ReadOptions createReadOptions(LoadRequest request, DatasetSchema schema) {
-        Map<String, String> columnMap = Objects.requireNonNullElse(request.columnMap(), Map.of());
-        ImportLimits.validateList("column_map", new ArrayList<>(columnMap.values()));
-        return ReadOptions.DEFAULT.toBuilder()
-                .setVectorColumns(ImportLimits.validateList("vector_columns", request.vectorColumns()))
-                .setIgnoredColumns(ImportLimits.validateList("ignored_columns", request.ignoredColumns()))
-                .setLabelColumn(request.labelColumn())
-                .setColumnMap(columnMap)
-                .setSeparator(request.separator())
-                .setHasHeader(request.header())
-                .setHasDecimalComma(request.decimalComma())
-                .setHasQuotes(request.quotes())
-                .setHasUnitsRow(Boolean.TRUE.equals(request.unitsRow()))
-                .setNormalizes(request.normalize())
-                .setAllowsRounding(Boolean.TRUE.equals(request.allowRounding()))
-                .setSchema(schema)
-                .build();
-    }
-
     private boolean runTask(Task task) {
         int dimension = node.catalogClient()
                 .awaitRevision(task.revision())
@@ -259,23 +198,17 @@ public final class FileLoader {
                 .dimension();
         LoadRequest.SourceFile file = task.file();
         InputFile input = sources.describeFile(file.location(), file.revision(), task.s3Access());
-        DecoderLimit limit = createDecoderLimit();
-        long decoderBytes = estimateDecoderBytes(input, task.options(), limit);
-        VectorFile vectorFile = new VectorFile(input, resolveOptions(task, limit), file.rowCount());
-        if (task.chunkIndexes().isEmpty()) {
-            try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes)) {
-                long rowCount = sources.runRead(() ->
-                        VectorFile.inspectFile(input, vectorFile.options()).rowCount());
-                if (rowCount != file.rowCount()) {
-                    throw new ApiException(
-                            ErrorCode.INVALID_REQUEST,
-                            file.location() + ": has " + rowCount + " rows, but row_count is " + file.rowCount());
-                }
-                return true;
-            }
-        }
+        DecoderLimit limit = sources.createDecoderLimit();
+        long decoderBytes = sources.estimateDecoderBytes(input, task.options(), limit);
+        VectorFile vectorFile = new VectorFile(input, task.options(), file.rowCount(), List.of());
         try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
                 VectorFile.RowCursor cursor = sources.runRead(() -> vectorFile.openCursor(limit))) {
+            if (task.chunkIndexes().isEmpty()) {
+                sources.runRead(() -> {
+                    cursor.checkRowCount();
+                    return true;
+                });
+            }
             for (int index : task.chunkIndexes()) {
                 Import openImport = node.getCatalog().requireOpenImport(task.importId());
                 if (!openImport.chunks().containsKey(index)) {
@@ -286,55 +219,6 @@ public final class FileLoader {
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
-    }
-
-    private ReadOptions resolveOptions(Task task, DecoderLimit limit) {
-        LoadRequest.SourceFile source = task.orderSource();
-        if (source == null) {
-            return task.options();
-        }
-        InputFile input = sources.describeFile(source.location(), source.revision(), task.s3Access());
-        try (var _ =
-                node.memory().reserveBytes(MemoryPool.DECODERS, estimateDecoderBytes(input, task.options(), limit))) {
-            ReadOptions firstOptions = task.options().toBuilder()
-                    .setSchema(null)
-                    .setAllowsIntegerColumns(true)
-                    .build();
-            List<String> names = sources.runRead(() -> {
-                try {
-                    return VectorFiles.proposeSchema(List.of(input), firstOptions, limit)
-                            .map(DatasetSchema::vectorColumns)
-                            .orElse(List.of());
-                } catch (InvalidVectorFileException _) {
-                    // The task of that file reports the refusal, unless the import's schema resolves it.
-                    return List.<String>of();
-                }
-            });
-            DatasetSchema schema = Objects.requireNonNull(task.options().schema());
-            return task.options()
-                    .withSchema(new DatasetSchema(
-                            schema.dimension(),
-                            names,
-                            schema.labelColumn(),
-                            schema.attributeColumns(),
-                            schema.normalized()));
-        }
-    }
-
-    /** The estimate parses a Parquet footer, which several tasks could otherwise do at once beyond the heap. */
-    private long estimateDecoderBytes(InputFile input, ReadOptions options, DecoderLimit limit) {
-        long footerBytes = sources.runRead(() -> ParquetFooter.estimateBytes(input, limit));
-        try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, footerBytes)) {
-            return sources.runRead(() -> VectorFile.estimateDecoderBytes(input, options, limit));
-        }
-    }
-
-    private DecoderLimit createDecoderLimit() {
-        long maxBytes = node.memory().getLimitBytes(MemoryPool.DECODERS);
-        return new DecoderLimit(
-                maxBytes,
-                "the heap of " + node.getName() + " allows " + (maxBytes >> 20)
-                        + " MiB; import it without --on-workers, give the workers larger heaps");
     }
 
     private void loadChunk(Task task, VectorFile.RowCursor cursor, int index, int dimension) {
@@ -387,8 +271,6 @@ public final class FileLoader {
 
     /**
      * The chunks {@code chunkIndexes} of one file, for an import that is open at catalog revision {@code revision}.
-     *
-     * @param orderSource if not null, the file whose header gives the column order
      */
     record Task(
             ClientRequest clientRequest,
@@ -396,7 +278,7 @@ public final class FileLoader {
             long importId,
             LoadRequest.SourceFile file,
             ReadOptions options,
-            LoadRequest.@Nullable SourceFile orderSource,
+
             @Nullable S3Access s3Access,
             FileChunks chunks,
             List<Integer> chunkIndexes) {}

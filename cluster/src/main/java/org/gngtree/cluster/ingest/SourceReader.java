@@ -11,8 +11,13 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.formats.ParquetFooter;
+import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;
@@ -59,6 +64,22 @@ final class SourceReader {
                             + revision);
         }
         return input;
+    }
+
+    /** The estimate parses a Parquet footer, which several tasks could otherwise do at once beyond the heap. */
+    long estimateDecoderBytes(InputFile input, ReadOptions options, DecoderLimit limit) {
+        long footerBytes = runRead(() -> ParquetFooter.estimateBytes(input, limit));
+        try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, footerBytes)) {
+            return runRead(() -> VectorFile.estimateDecoderBytes(input, options, limit));
+        }
+    }
+
+    DecoderLimit createDecoderLimit() {
+        long maxBytes = node.memory().getLimitBytes(MemoryPool.DECODERS);
+        return new DecoderLimit(
+                maxBytes,
+                "the heap of " + node.getName() + " allows " + (maxBytes >> 20)
+                        + " MiB; import it without --on-workers, give the workers larger heaps");
     }
 
     static ApiException translateFailure(String nodeName, IOException error) {

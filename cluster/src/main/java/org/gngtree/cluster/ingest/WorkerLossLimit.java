@@ -2,12 +2,18 @@ package org.gngtree.cluster.ingest;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -56,6 +62,33 @@ final class WorkerLossLimit {
         if (refusal != null) {
             throw refusal;
         }
+    }
+
+    /** Runs {@code tasks} on the workers while the import is open, each under its own limit, and returns their results. */
+    static <Q, R> List<R> runTasks(
+            NodeContext node, long importId, RpcMethod<Q, R> method, List<Q> tasks, Function<Q, String> getLocation) {
+        Map<Integer, WorkerLossLimit> limits = new ConcurrentHashMap<>();
+        Map<Integer, R> results = new ConcurrentSkipListMap<>();
+        Function<Integer, WorkerLossLimit> createLimit =
+                index -> new WorkerLossLimit(node, getLocation.apply(tasks.get(index)), tasks.size() == 1);
+        Runnable checkOpen = () -> node.getCatalog().requireOpenImport(importId);
+        try {
+            new TaskDispatcher<R>(
+                            node,
+                            /* allowsStealing= */ true,
+                            (worker, index) -> limits.computeIfAbsent(index, createLimit)
+                                    .callWorker(worker, method, tasks.get(index), checkOpen),
+                            (index, result) -> {
+                                limits.remove(index);
+                                results.put(index, result);
+                            })
+                    .runTasks(IntStream.range(0, tasks.size()).boxed().toList(), checkOpen);
+        } catch (ApiException error) {
+            // The dispatcher reports the last failure, which can be a retryable one of a concurrent attempt.
+            limits.values().forEach(WorkerLossLimit::checkNotRefused);
+            throw error;
+        }
+        return List.copyOf(results.values());
     }
 
     /** Like {@link ChunkWorkers#callWithSubstitute}, within the limit. {@code checkActive} throws to end the wait for a restart. */
