@@ -6,7 +6,7 @@ from numpy.testing import assert_array_equal
 
 import gngtree
 from gngtree import _limits
-from gngtree._import import _MAX_LABELS_BODY_BYTES
+from gngtree._import import _MAX_COLUMNS_BODY_BYTES
 from gngtree._request import Request, encode_json
 
 
@@ -55,10 +55,10 @@ def test_query_limit_is_that_of_the_server(client, small_dataset, limit, create_
 def test_label_body_limit_is_that_of_the_server(client, new_dataset):
     body = encode_json({"dimension": 1, "expected_row_count": 1})
     import_path = f"/imports/{send_request(client, 'POST', f'/datasets/{new_dataset.name}/imports', body)['id']}"
-    labels_body = encode_json({"labels": ["a"]}).ljust(_MAX_LABELS_BODY_BYTES)
+    labels_body = encode_json({"labels": ["a"]}).ljust(_MAX_COLUMNS_BODY_BYTES)
 
     send_request(client, "PUT", f"{import_path}/chunks/0/labels", labels_body)
-    with pytest.raises(gngtree.ApiError, match=str(_MAX_LABELS_BODY_BYTES)):
+    with pytest.raises(gngtree.ApiError, match=str(_MAX_COLUMNS_BODY_BYTES)):
         send_request(client, "PUT", f"{import_path}/chunks/0/labels", labels_body + b" ")
     send_request(client, "DELETE", import_path, None)
 
