@@ -25,7 +25,7 @@ readers, with integer columns allowed so that this refusal hid nothing, gave (me
 
 Most of the 39 were right, such as files with empty rows. Twelve were wrong: nine headers of numbers, such as `400,450` and `0,1,0,1`, which the
 rule of three sorted integers misses, and three pairs of files whose real header is a title that is never compared. One further refusal, of a line
-of integers above only fractions, removed eight of the nine. The others remain as K7.
+of integers above only fractions, removed eight of the nine.
 
 ## Wrong guesses and rejected options
 
@@ -37,3 +37,19 @@ of integers above only fractions, removed eight of the nine. The others remain a
 - **Storing column numbers in the schema.** They cannot be told from pandas' names `0,1,2`, and do not fit a query file without the label column.
 - **Parsing integer attributes with `Long.parseLong`** turns the identifier `007` into 7. Only canonical integers are accepted.
 - **Matching `embedding` against the whole name** refused Parquet's nested `data.embedding`, which the test with random files found.
+
+## The last seven misreadings
+
+Six became refusals, each with an option that decides:
+
+| Input | Rule | Cost |
+|---|---|---|
+| `name,450.5,451.0` above labelled rows | Text in any cell of the first line is ambiguous, not only in a coordinate | Every labelled file without a header needs `--header=false` |
+| `# sensor A, sensor B` above `# checked twice`; `# sepal length sepal width` below `# Iris data` (two cases) | In space-separated text, a comment that fits with another separator, or a longer one below the header, is a second candidate | Three valid cases need `--vector-column` once |
+| `--header=true` with a comment above numbers that show no sign of a header | The option can mean either line | `--vector-column` |
+| `0,1` that recurs among integers | Refused unless `--vector-column` lists the columns | Two valid cases need that option |
+| ` 15 2` with a label in column 1 | An empty label and alignment are two readings | One valid case needs `--separator` |
+
+Refusing a labelled first line only if its numbers are sorted was rejected: at dimension 3 it refuses two of nine random files, so a nightly job would fail
+on some nights, and an unsorted header would still be a row. The seventh case has the header `# time,a,b` in both files, and comments that give `a` and `b`
+opposite meanings. It is read by its names, since titles are never compared.

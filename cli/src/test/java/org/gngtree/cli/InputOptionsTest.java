@@ -31,9 +31,18 @@ class InputOptionsTest {
         Path file = writeFile("a.csv", lines.replace('/', '\n'));
         Path index = directory.resolve("index");
 
-        runInProcess("local", "build", file, "--label-column=1", "--output", index)
+        runInProcess("local", "build", file, "--label-column=1", "--header=false", "--output", index)
                 .assertFailure(option);
-        JsonNode result = runInProcess("local", "build", option, file, "--label-column=1", "--output", index, "--json")
+        JsonNode result = runInProcess(
+                        "local",
+                        "build",
+                        option,
+                        file,
+                        "--label-column=1",
+                        "--header=false",
+                        "--output",
+                        index,
+                        "--json")
                 .parseJson();
         assertThat(result.get("row_count").asInt()).isEqualTo(expectedRowCount);
     }

@@ -16,11 +16,9 @@ import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.junit.jupiter.api.Named;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -36,16 +34,7 @@ class TextCasesTest {
             ObjectNode options,
             List<String> names,
             List<List<Float>> rows,
-            String refused,
-            String knownIssue) {}
-
-    static Stream<Named<Case>> listCases() throws IOException {
-        return readCases().filter(named -> named.getPayload().knownIssue == null);
-    }
-
-    static Stream<Named<Case>> listKnownIssues() throws IOException {
-        return readCases().filter(named -> named.getPayload().knownIssue != null);
-    }
+            String refused) {}
 
     @ParameterizedTest(name = "{0}")
     @MethodSource("listCases")
@@ -64,17 +53,7 @@ class TextCasesTest {
                 .containsExactly(textCase.rows.stream().flatMap(List::stream).toArray(Float[]::new));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "K7: each of these files equals a valid file with another meaning",
-            withExceptions = AssertionError.class)
-    void refusesAnyFileThatIsMisread() throws IOException {
-        assertThat(listKnownIssues())
-                .anySatisfy(named -> assertThatThrownBy(() -> SampleRows.readValues(openFiles(named.getPayload())))
-                        .isInstanceOf(InvalidVectorFileException.class));
-    }
-
-    private static Stream<Named<Case>> readCases() throws IOException {
+    static Stream<Named<Case>> listCases() throws IOException {
         List<String> lines = Files.readAllLines(Path.of("src/test/resources/text-cases.jsonl"));
         return IntStream.range(0, lines.size())
                 .mapToObj(index ->

@@ -119,6 +119,7 @@ class TextFormatsTest {
 
     private List<String> readLabels(String text, String column, Boolean hasQuotes) throws IOException {
         ReadOptions options = SampleRows.selectLabels(column).toBuilder()
+                .setHasHeader(false)
                 .setHasQuotes(hasQuotes)
                 .build();
         VectorFile file = SampleRows.openFile(Files.writeString(directory.resolve("a.csv"), text), options)

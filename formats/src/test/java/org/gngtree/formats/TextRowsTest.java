@@ -51,7 +51,11 @@ class TextRowsTest {
                 Arguments.of(
                         "a;0,5\nb;1,5\n",
                         "--separator=semicolon",
-                        options.get().setLabelColumn("1").setSeparator(";")));
+                        options.get().setLabelColumn("1").setSeparator(";").setHasHeader(false)),
+                Arguments.of(
+                        "a,0.5\nb,1.5\n",
+                        "--header=false",
+                        options.get().setLabelColumn("1").setHasHeader(false)));
     }
 
     @ParameterizedTest(name = "{index}")

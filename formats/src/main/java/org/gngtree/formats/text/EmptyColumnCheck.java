@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.formats.reader.DecimalNumbers;
+import org.gngtree.formats.reader.ReadOptions;
 
 /**
  * Refuses space-separated text in which every sampled row also fits the reading that each space is a separator, with an empty
@@ -17,16 +19,30 @@ final class EmptyColumnCheck {
     /** The offsets of a field in its line. */
     private record Span(int start, int end) {}
 
-    static Optional<String> findProblem(TextLayout layout) {
+    static Optional<String> findProblem(TextLayout layout, ReadOptions options) {
         TextLine header = layout.getHeader();
-        boolean isAmbiguous = layout.getSeparator() == Separator.SPACE
-                && !layout.getSampledRows().isEmpty()
-                && layout.getSampledRows().stream()
-                        .allMatch(row -> header == null ? fitsEmptyLabel(layout, row) : fitsUnnamedIndex(header, row));
-        return isAmbiguous
+        if (layout.getSeparator() != Separator.SPACE || layout.getSampledRows().isEmpty()) {
+            return Optional.empty();
+        }
+        // A fraction at the label's index is probably the next coordinate.
+        boolean isAmbiguous = layout.getSampledRows().stream()
+                .allMatch(row -> header == null
+                        ? fitsEmptyLabel(layout, row, DecimalNumbers::isFraction)
+                        : fitsUnnamedIndex(header, row));
+        if (isAmbiguous) {
+            return Optional.of(
+                    "has an extra space in every row, which can be alignment or an empty column that shifts the others;"
+                            + " save it with another separator or, if no column is empty, remove the extra spaces");
+        }
+        // The dimension of a schema shows whether the integer is a coordinate.
+        return header == null
+                        && options.schema() == null
+                        && options.separator() == null
+                        && layout.getSampledRows().stream()
+                                .allMatch(row -> fitsEmptyLabel(layout, row, DecimalNumbers::isNumber))
                 ? Optional.of(
-                        "has an extra space in every row, which can be alignment or an empty column that shifts the others;"
-                                + " save it with another separator or, if no column is empty, remove the extra spaces")
+                        "has an extra space in every row, which can be alignment or an empty label before integers;"
+                                + " pass --separator=space if it is alignment, or save the file with another separator")
                 : Optional.empty();
     }
 
@@ -41,14 +57,13 @@ final class EmptyColumnCheck {
                 && (fields.getLast().isEmpty() || !areAligned(listSpans(row), listSpans(header)));
     }
 
-    /** A fraction in place of the label is probably the next coordinate. */
-    private static boolean fitsEmptyLabel(TextLayout layout, TextLine row) {
+    private static boolean fitsEmptyLabel(TextLayout layout, TextLine row, Predicate<String> isCoordinate) {
         List<String> fields = row.writtenFields();
         return fields.size() == row.width() + 1
                 && Arrays.stream(layout.getBinding().getValueIndexes())
                         .anyMatch(index -> index < row.width()
                                 && fields.get(index).isEmpty()
-                                && DecimalNumbers.isFraction(fields.get(index + 1)));
+                                && isCoordinate.test(fields.get(index + 1)));
     }
 
     private static boolean areAligned(List<Span> spans, List<Span> otherSpans) {

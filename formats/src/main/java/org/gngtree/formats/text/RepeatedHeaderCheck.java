@@ -3,6 +3,8 @@ package org.gngtree.formats.text;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.formats.reader.DecimalNumbers;
+import org.gngtree.formats.reader.ReadOptions;
+import org.jspecify.annotations.Nullable;
 
 /** Recognizes a header of numbers that recurs among the rows of concatenated files. See journal/K234-repeated-numeric-header.md. */
 final class RepeatedHeaderCheck {
@@ -10,19 +12,28 @@ final class RepeatedHeaderCheck {
     private static final int MIN_INTEGER_COLUMN_COUNT = 8;
 
     private final List<String> headerCells;
-    private final boolean isEnabled;
+    private final @Nullable String advice;
 
-    RepeatedHeaderCheck(TextLayout layout) {
+    RepeatedHeaderCheck(TextLayout layout, ReadOptions options) {
         TextLine header = layout.getHeader();
         headerCells = header == null ? List.of() : header.listCells();
-        isEnabled = headerCells.stream().anyMatch(DecimalNumbers::isNumber)
-                && isHeaderUnlike(layout.getSampledRows().stream()
-                        .filter(row -> !equalsHeader(row))
-                        .toList());
+        if (headerCells.stream().noneMatch(DecimalNumbers::isNumber)) {
+            advice = null;
+        } else if (isHeaderUnlike(layout.getSampledRows().stream()
+                .filter(row -> !equalsHeader(row))
+                .toList())) {
+            advice = "rename the columns";
+        } else {
+            advice = options.vectorColumns().isEmpty() ? "list the columns with --vector-column" : null;
+        }
     }
 
-    boolean isRepeatedHeader(TextLine line) {
-        return isEnabled && equalsHeader(line);
+    /** Returns the refusal of {@code line} if it can be a repeated header, and otherwise null. */
+    @Nullable
+    String findProblem(TextLine line) {
+        return advice != null && equalsHeader(line)
+                ? "repeats the header; delete it or, if it is a vector, " + advice
+                : null;
     }
 
     /** Returns whether the header is long, has text or an empty index field, or all {@code rows} have fractions. */

@@ -35,8 +35,8 @@ final class TextDialect {
             try {
                 TextLayout layout = new TextLayout(input, sample, options, ambiguities::add);
                 readings.add(new Reading(layout, parseRows(location, layout, options), ambiguities));
-                SeparatorCheck.findProblem(layout, options).ifPresent(ambiguities::add);
-                EmptyColumnCheck.findProblem(layout).ifPresent(ambiguities::add);
+                SeparatorCheck.findProblem(layout, options).ifPresent(ambiguities::addFirst);
+                EmptyColumnCheck.findProblem(layout, options).ifPresent(ambiguities::add);
             } catch (InvalidVectorFileException error) {
                 errors.add(
                         ambiguities.isEmpty()

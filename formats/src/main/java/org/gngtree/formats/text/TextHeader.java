@@ -53,15 +53,43 @@ record TextHeader(int index, @Nullable String ambiguity) {
         if (count == 0) {
             return new TextHeader(options.hasHeader() != null && numbersIndex < lines.size() ? numbersIndex : -1, null);
         }
-        boolean isUnique = count == 1 && (candidates.length == 1 || (candidates[1] == candidates[0] + 1));
+        int headerIndex = candidates[count - 1];
+        if (count > 1 || (candidates.length > 1 && candidates[1] != candidates[0] + 1)) {
+            return new TextHeader(
+                    headerIndex,
+                    formatAmbiguity(
+                            lines.get(candidates[0]),
+                            lines.get(candidates[1]),
+                            "pass --units-row if units follow the header, or join the lines of a multi-line header"));
+        }
+        TextLine header = lines.get(headerIndex);
         return new TextHeader(
-                candidates[count - 1],
-                isUnique
-                        ? null
-                        : "lines " + lines.get(candidates[0]).number() + " and "
-                                + lines.get(candidates[1]).number()
-                                + " can both be the header; name the coordinates with --vector-column, pass --units-row if units follow the header,"
-                                + " or join the lines of a multi-line header");
+                headerIndex,
+                lines.stream()
+                        .limit(numbersIndex)
+                        .filter(line -> !line.equals(header) && isAlternativeComment(line, header, options))
+                        .findFirst()
+                        .map(line -> formatAmbiguity(header, line, "or pass --header=false to read them by position"))
+                        .orElse(null));
+    }
+
+    /**
+     * Names in a comment can contain spaces. In space-separated text, a comment of another width is thus a header candidate too
+     * if it has one name per column with another separator, or is longer and stands between {@code header} and the rows.
+     */
+    private static boolean isAlternativeComment(TextLine line, TextLine header, ReadOptions options) {
+        if (line.separator() != ' ' || !line.isComment() || !header.isComment()) {
+            return false;
+        }
+        int columnCount = header.listNames().size();
+        return (line.number() > header.number() && line.listNames().size() > columnCount && !options.hasUnitsRow())
+                || (columnCount > 1 && String.join(" ", line.listNames()).split("[,;|\t]", -1).length == columnCount);
+    }
+
+    private static String formatAmbiguity(TextLine line, TextLine otherLine, String advice) {
+        return "lines " + Math.min(line.number(), otherLine.number()) + " and "
+                + Math.max(line.number(), otherLine.number())
+                + " can both be the header; name the coordinates with --vector-column, " + advice;
     }
 
     static boolean hasNames(TextLine line, List<String> knownNames, ReadOptions options) {
@@ -80,6 +108,11 @@ record TextHeader(int index, @Nullable String ambiguity) {
                         .limit(1)
                         .anyMatch(row -> row.listCells(vectorIndexes).stream().allMatch(DecimalNumbers::isValue))) {
             return Optional.of("is partly text or empty");
+        }
+        if (coordinates.stream().allMatch(DecimalNumbers::isNumber)
+                && rows.getFirst().listCells().stream()
+                        .anyMatch(cell -> !cell.isEmpty() && !DecimalNumbers.isValue(cell))) {
+            return Optional.of("is partly text");
         }
         if (countsFromZero(coordinates) || countsFromZero(rows.getFirst().listCells())) {
             return Optional.of("counts from 0");

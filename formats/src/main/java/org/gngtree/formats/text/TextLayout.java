@@ -231,6 +231,17 @@ final class TextLayout {
                     + " has sorted integers above only fractions, so it can be the header instead of line "
                     + line.number() + "; name the coordinates with --vector-column, or remove the title");
         }
+        if (binding.isDefaultScalars()
+                && !titles.isEmpty()
+                && titles.getLast().isComment()
+                && line.listCells(vectorIndexes).stream().allMatch(DecimalNumbers::isNumber)
+                && TextHeader.findHeaderEvidence(
+                                Stream.concat(Stream.of(line), rows.stream()).toList(), vectorIndexes)
+                        .isEmpty()) {
+            ambiguityConsumer.accept("--header=true can mean the numbers in line " + line.number()
+                    + " or the comment in line " + titles.getLast().number()
+                    + "; pass --header=false if the numbers are a row, or list them with --vector-column");
+        }
         for (TextLine title : titles) {
             if (!title.isComment()
                     && sample.isFullWidth(title.width())

@@ -46,7 +46,7 @@ public final class TextReader extends RecordReader {
                 ? 0
                 : layout.getPreamble().getLast().number();
         truncationCheck = new TruncationCheck(location, layout);
-        repeatedHeaderCheck = new RepeatedHeaderCheck(layout);
+        repeatedHeaderCheck = new RepeatedHeaderCheck(layout, options);
         // A byte order mark before a coordinate must refuse the file: that line can be the numeric header of a part.
         boolean hasMargin =
                 layout.getHeader() == null && layout.getNames().getFirst().isEmpty();
@@ -154,8 +154,9 @@ public final class TextReader extends RecordReader {
     private void acceptRow(TextLine line) throws InvalidVectorFileException {
         row = line;
         checkQuotedLines(line, /* isRow= */ true);
-        if (repeatedHeaderCheck.isRepeatedHeader(line)) {
-            throw createRowError("repeats the header; delete it or, if it is a vector, rename the columns");
+        String problem = repeatedHeaderCheck.findProblem(line);
+        if (problem != null) {
+            throw createRowError(problem);
         }
         layout.getParser().checkShape(line, getRowNumber());
         truncationCheck.addRow(
