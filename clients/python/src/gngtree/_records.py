@@ -25,6 +25,8 @@ class DatasetStatus:
     `column_names` are the vector columns of the schema, and are empty if its axes are known by position only.
     `attribute_columns` holds the name and the type of each attribute: "string", "integer" or "date".
     `revision` grows with each import and file removal, and never decreases for a dataset name.
+    `unindexed_row_count` counts the rows that the last version lacks.
+    `rolled_back_to` is the original number of the last version, if a rollback has published it.
     """
 
     name: str
@@ -38,6 +40,8 @@ class DatasetStatus:
     label_column: str | None = None
     attribute_columns: tuple[tuple[str, str], ...] = ()
     revision: int = 0
+    unindexed_row_count: int = 0
+    rolled_back_to: int | None = None
 
 
 @dataclass(frozen=True)

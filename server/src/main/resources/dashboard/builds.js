@@ -30,6 +30,16 @@ export function getSelectedBuild() {
     ?? builds.findLast((build) => build.state === 'committed');
 }
 
+/** Returns a badge for the last finished build of the dataset with `status`, or null if the list has none. */
+export function describeLastBuild(status) {
+  const build = builds.findLast((build) => build.dataset === status.name && build.id >= status.first_build_id && !isUnfinished(build));
+  return build ? createBadge(`last build ${build.state}, ${formatTime(build.submit_time)}`, STATE_TONES[build.state]) : null;
+}
+
+function isUnfinished(build) {
+  return build.state === 'queued' || build.state === 'running';
+}
+
 export async function refreshBuilds() {
   ({ builds } = await callApi('builds'));
   hasReply = true;
@@ -70,7 +80,6 @@ export async function refreshSchedules() {
 }
 
 function renderBuilds() {
-  const isUnfinished = (build) => build.state === 'queued' || build.state === 'running';
   const finished = builds.filter((build) => !isUnfinished(build)).slice(-MAX_FINISHED_BUILD_COUNT).reverse();
   setContent('builds', builds.length === 0 ? createNote('No build has been submitted.') : createTable([
     ['Build', (build) => createLink(build.id, () => toggleSelection(build.id))],

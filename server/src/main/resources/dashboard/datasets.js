@@ -1,8 +1,9 @@
 // The datasets and their versions, and the selection that the tree map and the query form use.
 
 import { callApi } from './api.js';
+import { describeLastBuild } from './builds.js';
 import { createBadge, createElement, createLink, createNote, createTable, getElement, setContent } from './dom.js';
-import { formatCompactCount } from './format.js';
+import { formatCompactCount, formatCount } from './format.js';
 import { setQueryTarget } from './query.js';
 import { showSetupSteps } from './setup.js';
 import { showTree } from './tree.js';
@@ -13,12 +14,29 @@ const nameField = getElement('dataset-name');
 let datasets = null;
 
 /** The `dataset` and, unless it follows the latest version, the `pinnedVersion`. Once set, only the user changes it. */
-let selection = null;
+let selection = readSelection();
+
+/** The URL's fragment holds the selection, so that a reload and a bookmark keep it. */
+function readSelection() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  const version = parameters.get('version');
+  return parameters.get('dataset')
+    ? { dataset: parameters.get('dataset'), pinnedVersion: /^\d+$/.test(version) ? Number(version) : undefined }
+    : null;
+}
+
+function setSelection(newSelection) {
+  selection = newSelection;
+  const parameters = Object.entries({ dataset: selection?.dataset, version: selection?.pinnedVersion });
+  history.replaceState(null, '', `#${new URLSearchParams(parameters.filter(([, value]) => value !== undefined))}`);
+}
 
 export async function refreshDatasets() {
   ({ datasets } = await callApi('datasets'));
   const firstBuilt = datasets.find((dataset) => dataset.versions.length > 0);
-  selection ??= firstBuilt ? { dataset: firstBuilt.name } : null;
+  if (selection === null && firstBuilt) {
+    setSelection({ dataset: firstBuilt.name });
+  }
   nameField.closest('label').hidden = true;
   showSetupSteps(datasets);
   renderDatasets();
@@ -35,10 +53,12 @@ function isDatasetDeleted(name) {
 
 /** One row per version, newest first, or one row without a version for a dataset that has none. */
 function listRows() {
-  return datasets.flatMap((dataset) => (dataset.versions.length === 0
-    ? [{ dataset: dataset.name, dimension: dataset.dimension, row_count: dataset.row_count }]
-    : dataset.versions.toReversed().map((version, index) =>
-      ({ ...version, dataset: dataset.name, dimension: dataset.dimension, isLatest: index === 0 }))));
+  return datasets.flatMap((status) => {
+    const fields = { status, dataset: status.name, dimension: status.dimension };
+    return status.versions.length === 0
+      ? [{ ...fields, row_count: status.row_count, isLatest: true }]
+      : status.versions.toReversed().map((version, index) => ({ ...version, ...fields, isLatest: index === 0 }));
+  });
 }
 
 /** Returns the selection with the fields of its row, or with the `problem` that explains why it has no row. */
@@ -58,8 +78,18 @@ function resolveTarget(rows) {
 }
 
 function selectRow(row) {
-  selection = { dataset: row.dataset, pinnedVersion: row.isLatest ? undefined : row.version };
+  setSelection({ dataset: row.dataset, pinnedVersion: row.isLatest ? undefined : row.version });
   renderDatasets();
+}
+
+function createStatusBadges(status) {
+  const badges = [
+    status.unindexed_row_count > 0 && createBadge(`${formatCount(status.unindexed_row_count)} rows not built`, 'warning'),
+    status.rolled_back_to && createBadge(`rolled back to v${status.rolled_back_to}`, 'warning'),
+    status.normalized && createBadge('normalized', 'neutral'),
+    describeLastBuild(status),
+  ];
+  return createElement('span', { className: 'badges' }, ...badges.filter(Boolean));
 }
 
 function renderDatasets() {
@@ -73,6 +103,7 @@ function renderDatasets() {
     ['Rows', (row) => formatCompactCount(row.row_count), 'number'],
     ['Dimension', (row) => row.dimension, 'number'],
     ['Digest', (row) => row.tree_digest && createElement('code', { title: row.tree_digest }, row.tree_digest.slice(0, 8))],
+    ['Status', (row) => (row.isLatest ? createStatusBadges(row.status) : null), 'text message'],
   ], rows, { getKey, selectedKey: getKey(target) }));
   setQueryTarget(target);
   showTree(target);
@@ -81,6 +112,9 @@ function renderDatasets() {
 // A query needs no leader, so the form takes a typed name until the datasets are listed.
 nameField.oninput = () => {
   const dataset = nameField.value.trim();
-  selection = dataset === '' ? null : { dataset };
+  setSelection(dataset === '' ? null : { dataset });
   setQueryTarget(selection ?? {});
 };
+nameField.value = selection?.dataset ?? '';
+setQueryTarget(selection ?? {});
+window.onhashchange = () => location.reload();

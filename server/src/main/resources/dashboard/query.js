@@ -26,16 +26,19 @@ export function setQueryTarget(newTarget) {
   getElement('random-query').disabled = target.dimension === undefined;
   setContent('query-title', target.version === undefined
     ? target.dataset
-    : `${target.dataset}, version ${target.version}${target.isLatest ? ' (latest)' : ''}, dimension ${target.dimension}`);
+    : `${target.dataset}, version ${target.version}${target.isLatest ? ' (latest)' : ''}, dimension ${target.dimension}`
+      + (target.status.normalized ? ', rows of length 1' : ''));
   showWarning();
 }
 
 function showWarning() {
-  const { problem, pinnedVersion, latestVersion } = target;
+  const { problem, pinnedVersion, latestVersion, status } = target;
   if (pinnedVersion < latestVersion) {
     showMessage('query-warning', `Searches use version ${pinnedVersion}, but the latest is version ${latestVersion}.`);
   } else if (search?.version < latestVersion) {
     showMessage('query-warning', `This answer is from version ${search.version}. Search again to use version ${latestVersion}.`);
+  } else if (status?.unindexed_row_count > 0) {
+    showMessage('query-warning', `Searches omit the ${formatCount(status.unindexed_row_count)} rows that version ${latestVersion} lacks.`);
   } else {
     showMessage('query-warning', problem ?? '');
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     as its {@code knownGeneration} is never answered from such a dataset, even by a node that has missed the deletion.
  * @param revision grows with each import and file removal, and never decreases for a dataset name
  * @param firstBuildId builds with a lower id read none of the dataset's files, such as those of a deleted dataset with the same name
+ * @param unindexedRowCount the rows that were imported after the build of the last version was submitted
+ * @param rolledBackTo if a rollback has published the last version, the number under which its build first published it
  * @param matchedFiles in the reply to a commit, the files that it has skipped or that have replaced another; otherwise null
  */
 public record DatasetStatus(
@@ -29,6 +31,8 @@ public record DatasetStatus(
         long firstBuildId,
         @Nullable String labelColumn,
         List<AttributeDefinition> attributeColumns,
+        long unindexedRowCount,
+        @Nullable Long rolledBackTo,
         @Nullable List<MatchedFile> matchedFiles) {
 
     @JsonCreator
@@ -57,6 +61,8 @@ public record DatasetStatus(
                 firstBuildId,
                 null,
                 List.of(),
+                0,
+                null,
                 null);
     }
 
@@ -79,6 +85,8 @@ public record DatasetStatus(
                 firstBuildId,
                 labelColumn,
                 attributeColumns,
+                unindexedRowCount,
+                rolledBackTo,
                 files);
     }
 

@@ -63,6 +63,10 @@ public final class Browser implements AutoCloseable {
         driver.get(url);
     }
 
+    void reloadPage() {
+        driver.navigate().refresh();
+    }
+
     /**
      * Clicks the center of an element, and fails if another one covers it. One script locates and clicks it, because a
      * refresh can move it between these two steps of {@link WebElement#click}.

@@ -2,6 +2,7 @@ package org.gngtree.cli.dashboard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gngtree.cli.dashboard.ScriptedApi.formatAnswer;
+import static org.gngtree.cli.dashboard.ScriptedApi.formatBuild;
 import static org.gngtree.cli.dashboard.ScriptedApi.formatDataset;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -59,6 +60,35 @@ class QueryFormIT extends DashboardFixture {
         refreshUntil("#query-warning", "Version 1 of prints is no longer retained");
         searchVector("1 2", "no version 1");
         assertThat(api.queries.getLast().request().version()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheSelectionOnAReload() throws InterruptedException {
+        api.setDatasets(formatDataset("faces", 2, 1), formatDataset("prints", 2, 1, 2));
+        openDashboard();
+        selectVersion(3);
+        browser.reloadPage();
+        browser.awaitText("#query-warning", "Searches use version 1, but the latest is version 2.");
+        searchVector("1 2", "from version 1");
+        assertThat(api.queries.getLast().dataset()).isEqualTo("prints");
+        assertThat(api.queries.getLast().request().version()).isEqualTo(1);
+    }
+
+    @Test
+    void showsWhatTheLatestVersionLacks() throws InterruptedException {
+        api.setDatasets("""
+                {name: 'prints', dimension: 2, normalized: true, unindexed_row_count: 1200, rolled_back_to: 1, first_build_id: 4,
+                 versions: [{version: 3, row_count: 10, tree_digest: 'f78450b9'}]}""");
+        api.setBuilds(
+                formatBuild(5, "prints", "state: 'failed'"),
+                formatBuild(6, "faces", "state: 'cancelled'"),
+                formatBuild(7, "prints", "state: 'queued'"));
+        openDashboard();
+        refreshUntil("#datasets", "last build failed");
+        assertThat(browser.listTexts("#datasets .badges .badge"))
+                .startsWith("1,200 rows not built", "rolled back to v1", "normalized");
+        browser.awaitText("#query-warning", "Searches omit the 1,200 rows that version 3 lacks.");
+        browser.awaitText("#query-title", "rows of length 1");
     }
 
     @Test

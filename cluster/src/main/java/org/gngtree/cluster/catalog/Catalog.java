@@ -298,6 +298,12 @@ public record Catalog(
                         : dataset.input().files().getFirst().firstBuildId(),
                 schema.labelColumn(),
                 schema.attributeColumns(),
+                dataset.countUnindexedRows(),
+                dataset.findLatestVersion()
+                        .map(latest -> requireBuild(latest.buildId()).version())
+                        .filter(original -> !original.equals(dataset.requireVersion(null)))
+                        .map(Version::number)
+                        .orElse(null),
                 null);
     }
 

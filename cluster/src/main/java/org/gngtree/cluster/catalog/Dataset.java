@@ -65,6 +65,15 @@ public record Dataset(
                                 + versions.stream().map(Version::number).toList()));
     }
 
+    /** Returns the number of rows that the next build would read, and that the latest version lacks. */
+    long countUnindexedRows() {
+        return input.streamPresentFiles()
+                .filter(file ->
+                        versions.isEmpty() || !file.isInputOf(versions.getLast().buildId()))
+                .mapToLong(InputFile::countRows)
+                .sum();
+    }
+
     /** Throws if {@code target} contains a removed file that the latest version omits. */
     void checkRollback(Version target) {
         long latestBuildId = requireVersion(null).buildId();

@@ -105,6 +105,23 @@ class CatalogTest {
     }
 
     @Test
+    void describesUnindexedRowsAndARollback() {
+        assertThat(getCatalog().describeDataset("d").unindexedRowCount()).isEqualTo(15);
+        long firstId = submitBuild("a", 1);
+        importChunks("second", 3);
+        publishVersion(firstId);
+        assertThat(getCatalog().describeDataset("d").unindexedRowCount()).isEqualTo(3);
+        publishVersion(submitBuild("b", 1));
+        assertThat(getCatalog().describeDataset("d").unindexedRowCount()).isZero();
+        assertThat(getCatalog().describeDataset("d").rolledBackTo()).isNull();
+
+        applyCommand(new DatasetCommands.RollBack("k", "d", 1, false));
+
+        assertThat(getCatalog().describeDataset("d").unindexedRowCount()).isEqualTo(3);
+        assertThat(getCatalog().describeDataset("d").rolledBackTo()).isEqualTo(1);
+    }
+
+    @Test
     void updatesAReplicaByEntriesAndReplacesOneWithAnotherHistory() {
         Catalog replica = getCatalog();
         publishVersion(submitBuild("a", 1));
