@@ -75,6 +75,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [python-client](python-client.md) | The client's HTTP layer |
 | | [python-schema-binding](python-schema-binding.md) | Matching data frames by exact names in the client |
 | | [dashboard-diagnosis](dashboard-diagnosis.md) | Stragglers, and nodes after an election |
+| | [dashboard-print-files](dashboard-print-files.md) | A route that decodes a print for the query form, and 64-bit integers in JavaScript |
 | | [contradictions](contradictions.md) | Which of two conflicting statements of the manual holds |
 | Testing | [simulation](simulation.md) | The deterministic simulation |
 | | [unreachable-input-timeouts](unreachable-input-timeouts.md) | A waiting build that gave no reason |

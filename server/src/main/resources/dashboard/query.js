@@ -1,12 +1,11 @@
 // The query form. An answer is on display only while the form holds the query and the selection that produced it.
 
-import { callApi, getDatasetPath } from './api.js';
-import { createElement, createErrorNotice, createNote, createTable, getElement, setContent, showMessage } from './dom.js';
-import { formatCount, formatSeconds } from './format.js';
+import { searchCandidates } from './candidates.js';
+import { createElement, createErrorNotice, createNote, getElement, setContent, showMessage } from './dom.js';
+import { formatCount } from './format.js';
+import { MAX_HIT_COUNT, searchHits } from './hits.js';
 import { parseScalar, parseVector } from './vector.js';
 
-/** The most hits that the page requests for a range query, and lists for any query. */
-const MAX_HIT_COUNT = 1000;
 const PREVIEW_VALUE_COUNT = 4;
 
 const form = getElement('query-form');
@@ -23,12 +22,17 @@ export function setQueryTarget(newTarget) {
     discardAnswer();
   }
   target = newTarget;
+  setContent('group-columns', ...['label', ...listAttributeNames()].map((name) => createElement('option', { dataset: { key: name } }, name)));
   getElement('random-query').disabled = target.dimension === undefined;
   setContent('query-title', target.version === undefined
     ? target.dataset
     : `${target.dataset}, version ${target.version}${target.isLatest ? ' (latest)' : ''}, dimension ${target.dimension}`
       + (target.status.normalized ? ', rows of length 1' : ''));
   showWarning();
+}
+
+function listAttributeNames() {
+  return (target.status?.attribute_columns ?? []).map((column) => column.name);
 }
 
 function showWarning() {
@@ -61,13 +65,30 @@ function readVector(name) {
   return values;
 }
 
+function readFilter() {
+  const text = fields.filter.value.trim();
+  if (text === '') {
+    return undefined;
+  }
+  try {
+    JSON.parse(text);
+  } catch (error) {
+    throw new Error(`filter is not JSON like {"finger": {"in": [1, 2]}}: ${error.message}`, { cause: error });
+  }
+  return text;
+}
+
 /** Without a pinned version the node chooses the latest one, which the page may not have listed yet. */
 function readQuery() {
   if (target.dataset === undefined) {
     throw new Error(target.problem ?? 'Enter the name of a dataset.');
   }
-  const query = { type: fields.type.value, version: target.pinnedVersion };
+  const options = { version: target.pinnedVersion, filter: readFilter(), case_id: fields.case.value.trim() || undefined };
+  const attributes = listAttributeNames();
+  const query = { ...options, type: fields.type.value, attributes: attributes.length > 0 ? attributes : undefined };
   switch (query.type) {
+    case 'candidates':
+      return { ...options, group_by: fields.group.value || 'label', k: fields.voters.valueAsNumber };
     case 'knn':
       return { ...query, vector: readVector('vector'), k: fields.k.valueAsNumber };
     case 'radius':
@@ -75,31 +96,6 @@ function readQuery() {
     default:
       return { ...query, lower: readVector('lower'), upper: readVector('upper'), limit: MAX_HIT_COUNT };
   }
-}
-
-/** A full page of a radius query holds the smallest ids. As many nearest neighbours are then all within the radius. */
-async function fetchAnswer(query, signal) {
-  const path = getDatasetPath(target.dataset, 'query');
-  const answer = await callApi(path, query, signal);
-  return query.type === 'radius' && answer.ids.length === query.limit
-    ? callApi(path, { type: 'knn', version: answer.version, vector: query.vector, k: query.limit }, signal)
-    : answer;
-}
-
-function renderAnswer(query, answer) {
-  const { ids, labels, squared_distances: distances } = answer;
-  const columns = [
-    ['Id', (index) => ids[index]],
-    labels && ['Label', (index) => labels[index], 'text'],
-    distances && ['Squared distance', (index) => distances[index].toPrecision(7), 'number'],
-  ].filter(Boolean);
-  const notes = [
-    `${formatCount(ids.length)} hits from version ${answer.version} in ${formatSeconds(answer.elapsed_seconds)}.`,
-    ids.length === query.limit && `These are the ${query.type === 'radius' ? 'nearest hits' : 'hits with the smallest ids'}; there may be more.`,
-    ids.length > MAX_HIT_COUNT && `The first ${formatCount(MAX_HIT_COUNT)} are listed.`,
-  ].filter(Boolean);
-  setContent('answer', createNote(notes.join(' ')),
-    createElement('div', { className: 'scroll' }, createTable(columns, [...ids.keys()].slice(0, MAX_HIT_COUNT))));
 }
 
 async function submitQuery(event) {
@@ -110,10 +106,12 @@ async function submitQuery(event) {
   setContent('answer', createNote('Searching…'));
   try {
     const query = readQuery();
-    const answer = await fetchAnswer(query, signal);
+    const { version, content } = await (query.group_by
+      ? searchCandidates(target.dataset, fields.print.files[0], query, signal)
+      : searchHits(target.dataset, query, signal));
     signal.throwIfAborted();
-    search.version = answer.version;
-    renderAnswer(query, answer);
+    search.version = version;
+    setContent('answer', ...content);
     showWarning();
   } catch (error) {
     if (!signal.aborted) {
@@ -135,6 +133,7 @@ function showFieldsOfType() {
     label.hidden = !label.dataset.types.split(' ').includes(fields.type.value);
     label.control.disabled = label.hidden;
   }
+  getElement('random-query').hidden = fields.type.value === 'candidates';
 }
 
 form.onsubmit = submitQuery;

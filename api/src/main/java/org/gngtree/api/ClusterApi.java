@@ -8,4 +8,13 @@ package org.gngtree.api;
  * that was refused with a status below 500 never takes effect.
  */
 public interface ClusterApi
-        extends ImportApi, DatasetApi, BuildApi, ScheduleApi, QueryApi, MemberApi, OrphanApi, UpgradeApi, RecoveryApi {}
+        extends ImportApi,
+                DatasetApi,
+                BuildApi,
+                ScheduleApi,
+                QueryApi,
+                MemberApi,
+                OrphanApi,
+                UpgradeApi,
+                RecoveryApi,
+                VectorFileApi {}

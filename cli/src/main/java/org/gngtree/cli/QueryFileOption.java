@@ -111,8 +111,7 @@ final class QueryFileOption {
     private VectorFiles openVectorFile(List<String> columns, Supplier<DatasetSchema> schemaSupplier)
             throws IOException {
         List<InputFile> inputs = List.of(LocalFile.describeFile(file));
-        // The coordinates of every query are rounded, and an identifier column shows as a wrong dimension.
-        ReadOptions options = ReadOptions.DEFAULT.toBuilder()
+        ReadOptions options = ReadOptions.QUERY.toBuilder()
                 .setVectorColumns(columns)
                 .setSeparator(separator)
                 .setHasHeader(hasHeader)
@@ -120,14 +119,9 @@ final class QueryFileOption {
                 .setHasQuotes(hasQuotes)
                 .setHasUnitsRow(hasUnitsRow)
                 .setNormalizes(normalizes)
-                .setAllowsRounding(true)
-                .setAllowsIntegerColumns(true)
-                .setIsQuery(true)
                 .build();
         if (columns.isEmpty() && needsSchema(inputs, options)) {
-            DatasetSchema schema = schemaSupplier.get();
-            options = options.withSchema(
-                    new DatasetSchema(schema.dimension(), schema.vectorColumns(), null, List.of(), normalizes));
+            options = options.withVectorsOf(schemaSupplier.get());
         }
         return VectorFiles.open(inputs, options);
     }

@@ -22,6 +22,7 @@ public final class GngTreeClient
                 DatasetCalls,
                 BuildCalls,
                 ScheduleCalls,
+                VectorFileCalls,
                 UpgradeCalls,
                 QueryCalls,
                 MemberCalls,

@@ -156,6 +156,7 @@ public final class ClusterNode {
                 new NodeUpgradeApi(node),
                 new NodeBuildApi(node, readLease, profiler),
                 new NodeScheduleApi(node),
+                new NodeVectorFileApi(catalogReader),
                 new NodeRecoveryApi(node, adoption),
                 orphanService,
                 new NodeMemberApi(

@@ -44,6 +44,23 @@ public record ReadOptions(
         @Nullable DatasetSchema schema) {
     public static final ReadOptions DEFAULT = new Builder().build();
 
+    /** The coordinates of every query are rounded, and an identifier column shows as a wrong dimension. */
+    public static final ReadOptions QUERY = new Builder()
+            .setAllowsRounding(true)
+            .setAllowsIntegerColumns(true)
+            .setIsQuery(true)
+            .build();
+
+    /** Binds a file to the vector columns of {@code searchedSchema}, and to none of its other columns. */
+    public ReadOptions withVectorsOf(DatasetSchema searchedSchema) {
+        return withSchema(new DatasetSchema(
+                searchedSchema.dimension(),
+                searchedSchema.vectorColumns(),
+                null,
+                List.of(),
+                Boolean.TRUE.equals(normalizes)));
+    }
+
     public ReadOptions withSchema(@Nullable DatasetSchema newSchema) {
         return toBuilder().setSchema(newSchema).build();
     }

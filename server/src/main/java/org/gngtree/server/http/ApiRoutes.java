@@ -18,6 +18,7 @@ final class ApiRoutes {
                         OrphanRoutes.createRoutes(api),
                         UpgradeRoutes.createRoutes(api),
                         RecoveryRoutes.createRoutes(api),
+                        VectorFileRoutes.createRoutes(api),
                         MemberRoutes.createRoutes(api))
                 .flatMap(List::stream)
                 .toList();

@@ -24,6 +24,8 @@ final class DashboardRoutes {
             "datasets.js",
             "tree.js",
             "query.js",
+            "hits.js",
+            "candidates.js",
             "vector.js",
             "stragglers.js",
             "setup.js");

@@ -340,6 +340,8 @@ final class SampleHistory {
                 1,
                 null,
                 List.of(),
+                0,
+                null,
                 null);
     }
 

@@ -1,0 +1,63 @@
+package org.gngtree.cluster.query;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.DecodedVectors;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.formats.VectorFiles;
+import org.gngtree.formats.VectorFormat;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.storage.MemoryFile;
+
+/** Reads the query vectors of an uploaded file. */
+public final class VectorFileDecoder {
+    /** Their decoders can take far more memory than the file has bytes, and no pool covers that on the path of a query. */
+    private static final Set<VectorFormat> COMPRESSED_FORMATS =
+            EnumSet.of(VectorFormat.NPZ, VectorFormat.HDF5, VectorFormat.PARQUET);
+
+    private static final int BLOCK_ROW_COUNT = 256;
+
+    private VectorFileDecoder() {}
+
+    /** Throws {@link ErrorCode#INVALID_REQUEST} unless the file is valid, uncompressed and has the vectors of {@code schema}. */
+    public static DecodedVectors decodeFile(DatasetSchema schema, String fileName, byte[] contents) {
+        if (fileName.toLowerCase(Locale.ROOT).endsWith(".gz")
+                || VectorFormat.findFormat(fileName)
+                        .filter(COMPRESSED_FORMATS::contains)
+                        .isPresent()) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    fileName + ": a node decodes no Parquet, HDF5, .npz or .gz file of queries;"
+                            + " save it as .npy, .fbin or CSV, or use the command line");
+        }
+        try {
+            VectorFiles file = VectorFiles.open(
+                    List.of(new MemoryFile(fileName, contents)), ReadOptions.QUERY.withVectorsOf(schema));
+            return new DecodedVectors(readVectors(fileName, file), file.listMessages());
+        } catch (IOException exception) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    private static float[][] readVectors(String fileName, VectorFiles file) throws IOException {
+        int dimension = file.getDimension();
+        if (file.getRowCount() * dimension > DecodedVectors.MAX_VALUE_COUNT) {
+            throw new IOException(fileName + " has " + file.getRowCount() + " rows of dimension " + dimension
+                    + ", but the limit is " + DecodedVectors.MAX_VALUE_COUNT + " values");
+        }
+        List<float[]> vectors = new ArrayList<>();
+        file.readBlocks(BLOCK_ROW_COUNT, block -> {
+            for (int row = 0; row < block.getRowCount(); row++) {
+                vectors.add(Arrays.copyOfRange(block.getValues(), row * dimension, (row + 1) * dimension));
+            }
+        });
+        return vectors.toArray(float[][]::new);
+    }
+}

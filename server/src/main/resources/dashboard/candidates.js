@@ -1,0 +1,32 @@
+// Ranks the candidates for the vectors of a print's file.
+
+import { callApi, getDatasetPath } from './api.js';
+import { createElement, createNote, createTable } from './dom.js';
+import { formatCount, formatSeconds } from './format.js';
+
+/** Returns the `version` that answered, and the elements of the answer as `content`. The node reads `file`. */
+export async function searchCandidates(dataset, file, options, signal) {
+  const decodePath = getDatasetPath(dataset, `decode-vectors?file=${encodeURIComponent(file.name)}`);
+  const { vectors, messages } = await callApi(decodePath, await readFile(file), signal);
+  const answer = await callApi(getDatasetPath(dataset, 'candidates'), { ...options, vectors }, signal);
+  const summary = `${answer.candidates.length} candidates for ${formatCount(vectors.length)} vectors, `
+    + `from version ${answer.version} at revision ${answer.revision}, in ${formatSeconds(answer.elapsed_seconds)}.`;
+  const table = createTable([
+    [options.group_by, (candidate) => candidate.value, 'text'],
+    ['Votes', (candidate) => formatCount(candidate.score), 'number'],
+    ['Share of the vectors', (candidate) => createElement('progress', { value: candidate.score / vectors.length })],
+  ], answer.candidates);
+  return {
+    version: answer.version,
+    content: [createNote(summary), ...messages.map(createNote), createElement('div', { className: 'scroll' }, table)],
+  };
+}
+
+/** A file that has changed since its selection fails here, instead of as a request without a reply. */
+async function readFile(file) {
+  try {
+    return new Blob([await file.arrayBuffer()]);
+  } catch (error) {
+    throw new Error(`${file.name} cannot be read, or has changed; select it again.`, { cause: error });
+  }
+}
