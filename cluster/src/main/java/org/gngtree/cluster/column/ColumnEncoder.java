@@ -17,6 +17,7 @@ import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnBuilder;
+import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.attributes.InvalidValueException;
 import org.jspecify.annotations.Nullable;
@@ -83,14 +84,14 @@ public final class ColumnEncoder {
         addAttribute(
                 definition,
                 encodeValues(
-                        ColumnSelector.fromDefinition(definition).type(),
+                        DatasetColumns.toSelector(definition).type(),
                         values,
                         row -> "attribute '" + definition.name() + "' in row " + row));
     }
 
     /** Adds a {@code column} of the type of {@code definition}. */
     public void addAttribute(AttributeDefinition definition, AttributeColumn column) {
-        ColumnSelector selector = ColumnSelector.fromDefinition(definition);
+        ColumnSelector selector = DatasetColumns.toSelector(definition);
         if (column.type() != selector.type()) {
             throw new IllegalArgumentException("attribute " + definition + " has values of type " + column.type());
         }

@@ -18,6 +18,7 @@ import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.ColumnFile;
+import org.gngtree.core.attributes.ColumnSelector;
 
 /** The worker's side of labels and attributes: stores and replicates new column files, and reads values from the local ones. */
 public final class ColumnFileStore {

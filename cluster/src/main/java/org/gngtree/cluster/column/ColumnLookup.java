@@ -23,6 +23,7 @@ import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.search.Hits;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +77,7 @@ public final class ColumnLookup {
                 Deadline deadline = Deadline.start(node.scheduler(), null)) {
             ColumnReader.Piece piece = new ColumnReader(node, hedgePolicy, sources, memory)
                     .fetchPiece(
-                            attributes.stream()
-                                    .map(ColumnSelector::fromDefinition)
-                                    .toList(),
-                            new long[] {id},
-                            deadline);
+                            attributes.stream().map(DatasetColumns::toSelector).toList(), new long[] {id}, deadline);
             Map<String, @Nullable Object> values = new LinkedHashMap<>();
             attributes.forEach(attribute -> values.put(attribute.name(), piece.getValue(values.size(), id)));
             return values;
@@ -101,7 +98,7 @@ public final class ColumnLookup {
             return AnswerColumns.NONE;
         }
         List<ColumnSelector> columns = new ArrayList<>();
-        attributes.forEach(attribute -> columns.add(ColumnSelector.fromDefinition(attribute)));
+        attributes.forEach(attribute -> columns.add(DatasetColumns.toSelector(attribute)));
         if (hasLabels) {
             columns.add(ColumnSelector.LABEL);
         }

@@ -15,6 +15,7 @@ import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnBuilder;
+import org.gngtree.core.attributes.ColumnSelector;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,6 +7,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.core.attributes.ColumnSelector;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.core.kernel.Hashes;
@@ -72,6 +73,14 @@ public record AttributeColumn(AttributeType type, long[] nullBits, long[] number
         } else {
             destination.putLong(numbers[row]);
         }
+    }
+
+    /** Compares two values that are not null. Strings compare by their UTF-8 bytes. */
+    public int compareRows(int left, int right) {
+        return type == AttributeType.STRING
+                ? Arrays.compareUnsigned(
+                        text, offsets[left], offsets[left + 1], text, offsets[right], offsets[right + 1])
+                : Long.compare(numbers[left], numbers[right]);
     }
 
     /** Returns a view whose elements {@link #getValue} decodes on access. */

@@ -1,5 +1,6 @@
 package org.gngtree.core.attributes;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -108,6 +109,17 @@ public final class ColumnBuilder {
         }
     }
 
+    /** Adds the value that {@link AttributeColumn#writeValue} wrote at the position of {@code source}, which must have an array. */
+    void readValue(ByteBuffer source) {
+        if (type == AttributeType.STRING) {
+            int size = source.getInt();
+            appendText(source.array(), source.arrayOffset() + source.position(), size);
+            source.position(source.position() + size);
+        } else {
+            appendNumber(source.getLong());
+        }
+    }
+
     /** Returns the values so far. */
     public AttributeColumn buildColumn() {
         long[] nullBits = nullRows.toLongArray();
@@ -166,12 +178,8 @@ public final class ColumnBuilder {
         if (description.length() > MAX_QUOTED_LENGTH) {
             description = description.substring(0, MAX_QUOTED_LENGTH) + "...";
         }
-        String expected = switch (type) {
-            case STRING -> "a string";
-            case INTEGER -> "a 64-bit integer";
-            case DATE -> "a date of the form YYYY-MM-DD";
-        };
-        return new InvalidValueException(
-                "is " + (value instanceof String ? "'" + description + "'" : description) + ", expected " + expected);
+
+        return new InvalidValueException("is " + (value instanceof String ? "'" + description + "'" : description)
+                + ", expected " + type.formatDescription());
     }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,7 @@ import org.gngtree.core.io.SectionWriter;
  * An immutable file with the labels and attributes of one chunk, and their names, types and ids. Reading a value verifies
  * at most five blocks of 1 KiB, whatever the size of the file. Not thread-safe.
  */
-public final class ColumnFile {
+public final class ColumnFile implements FilterTable {
     private static final String FORMAT_NAME = "labels";
 
     /**
@@ -35,9 +36,8 @@ public final class ColumnFile {
     private static final int VERSION_NAMED_COLUMNS = 2;
     private static final int TEXT_RECORD_SIZE = 64;
 
-    /** The stored code of a type is its index. */
-    private static final List<AttributeType> TYPES =
-            List.of(AttributeType.STRING, AttributeType.INTEGER, AttributeType.DATE);
+    /** A multiple of 64. So many strings take at most 4 MiB. */
+    private static final int PIECE_ROW_COUNT = 4096;
 
     private final ChunkIds ids;
     private final Map<String, StoredColumn> columns = new TreeMap<>();
@@ -150,19 +150,38 @@ public final class ColumnFile {
         }
     }
 
+    @Override
+    public int countRows() {
+        return ids.getRowCount();
+    }
+
+    /** Reads the condition's column in pieces. The result has row indexes, which {@link #getIds} maps to ids. */
+    @Override
+    public BitSet selectRows(Condition condition) throws IOException {
+        StoredColumn column = columns.get(condition.getColumn().key());
+        if (column == null) {
+            return condition.selectValues(null, countRows());
+        }
+        long[] words = new long[Math.ceilDiv(countRows(), Long.SIZE)];
+        for (int firstRow = 0; firstRow < countRows(); firstRow += PIECE_ROW_COUNT) {
+            AttributeColumn values = column.readRows(firstRow, Math.min(countRows(), firstRow + PIECE_ROW_COUNT));
+            long[] pieceWords =
+                    condition.selectValues(values, values.countRows()).toLongArray();
+            System.arraycopy(pieceWords, 0, words, firstRow / Long.SIZE, pieceWords.length);
+        }
+        return BitSet.valueOf(words);
+    }
+
     public int getColumnCount() {
         return columns.size();
     }
 
     /** Reads and verifies all columns of the rows from {@code firstRow} below {@code endRow}. */
     public ColumnSet readColumns(int firstRow, int endRow) throws IOException {
+        Objects.checkFromToIndex(firstRow, endRow, countRows());
         Map<String, AttributeColumn> values = new TreeMap<>();
         for (Map.Entry<String, StoredColumn> column : columns.entrySet()) {
-            ColumnBuilder builder = new ColumnBuilder(column.getValue().type);
-            for (int row = firstRow; row < endRow; row++) {
-                readValue(column.getKey(), row, builder);
-            }
-            values.put(column.getKey(), builder.buildColumn());
+            values.put(column.getKey(), column.getValue().readRows(firstRow, endRow));
         }
         return ColumnSet.fromColumns(values);
     }
@@ -175,7 +194,7 @@ public final class ColumnFile {
                     3 * Integer.BYTES + 1 + nameBytes.length,
                     buffer -> buffer.putInt(nameBytes.length)
                             .put(nameBytes)
-                            .put((byte) TYPES.indexOf(type))
+                            .put(type.toCode())
                             .putInt(nullWordCount)
                             .putInt(textSize));
         }
@@ -185,7 +204,7 @@ public final class ColumnFile {
             buffer.get(nameBytes);
             return new Entry(
                     new String(nameBytes, StandardCharsets.UTF_8),
-                    TYPES.get(buffer.get()),
+                    AttributeType.fromCode(buffer.get()),
                     buffer.getInt(),
                     buffer.getInt());
         }
@@ -196,6 +215,31 @@ public final class ColumnFile {
         boolean isNull(int row) throws IOException {
             return row / Long.SIZE < nullBits.getRecordCount()
                     && (nullBits.readLong(row / Long.SIZE) & (1L << row)) != 0;
+        }
+
+        AttributeColumn readRows(int firstRow, int endRow) throws IOException {
+            int rowCount = endRow - firstRow;
+            int firstWord = Math.min(firstRow / Long.SIZE, nullBits.getRecordCount());
+            int endWord = Math.min(Math.ceilDiv(endRow, Long.SIZE), nullBits.getRecordCount());
+            long[] nullWords = BitSet.valueOf(
+                            nullBits.readBytes(firstWord * Long.BYTES, (endWord - firstWord) * Long.BYTES))
+                    .get(firstRow % Long.SIZE, firstRow % Long.SIZE + rowCount)
+                    .toLongArray();
+            if (type != AttributeType.STRING) {
+                long[] numbers = new long[rowCount];
+                Buffers.wrap(values.readBytes(firstRow * Long.BYTES, rowCount * Long.BYTES))
+                        .asLongBuffer()
+                        .get(numbers);
+                return new AttributeColumn(type, nullWords, numbers, new int[0], new byte[0]);
+            }
+            int[] offsets = new int[rowCount + 1];
+            Buffers.wrap(values.readBytes(firstRow * Integer.BYTES, offsets.length * Integer.BYTES))
+                    .asIntBuffer()
+                    .get(offsets);
+            int textStart = offsets[0];
+            Arrays.setAll(offsets, row -> offsets[row] - textStart);
+            return new AttributeColumn(
+                    type, nullWords, new long[0], offsets, text.readBytes(textStart, offsets[rowCount]));
         }
 
         String readString(int row) throws IOException {

@@ -1,5 +1,6 @@
 package org.gngtree.core.attributes;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -7,7 +8,7 @@ import java.util.TreeMap;
 import org.gngtree.core.kernel.Hashes;
 
 /** The labels and attributes of the same rows, by name. The labels are the string column {@link #LABEL_NAME}. */
-public record ColumnSet(SortedMap<String, AttributeColumn> columns) {
+public record ColumnSet(SortedMap<String, AttributeColumn> columns) implements FilterTable {
     public static final String LABEL_NAME = "label";
 
     /** Returns the set of at least one of {@code columns}, which must have equal row counts. */
@@ -22,6 +23,12 @@ public record ColumnSet(SortedMap<String, AttributeColumn> columns) {
         return new ColumnSet(new TreeMap<>(columns));
     }
 
+    @Override
+    public BitSet selectRows(Condition condition) {
+        return condition.selectValues(columns.get(condition.getColumn().key()), countRows());
+    }
+
+    @Override
     public int countRows() {
         return columns.sequencedValues().getFirst().countRows();
     }

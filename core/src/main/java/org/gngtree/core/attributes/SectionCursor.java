@@ -6,12 +6,15 @@ import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.RecordReader;
 
-/** Reads a record section as a sequence of bytes, and keeps the last block. Not thread-safe. */
+/** Reads a record section as a sequence of bytes, and keeps the last blocks. Not thread-safe. */
 final class SectionCursor {
+    private static final int MAX_BLOCK_COUNT = 64;
+
     private final ByteSource source;
     private final BlockLayout layout;
     private final RecordReader reader = new RecordReader();
-    private int loadedBlock = -1;
+    private int loadedStart;
+    private int loadedEnd;
 
     SectionCursor(ByteSource source, BlockLayout layout) {
         this.source = source;
@@ -31,12 +34,19 @@ final class SectionCursor {
         for (int copiedSize = 0; copiedSize < size; ) {
             int record = (start + copiedSize) / layout.recordSize();
             int recordOffset = (start + copiedSize) % layout.recordSize();
-            int block = record / layout.getBlockRecordCount();
-            if (block != loadedBlock) {
-                reader.loadRecords(source, layout, record, record + 1);
-                loadedBlock = block;
+            if (record < loadedStart || record >= loadedEnd) {
+                int blockRecordCount = layout.getBlockRecordCount();
+                int endRecord = Math.min(
+                        Math.ceilDiv(start + size, layout.recordSize()), record + MAX_BLOCK_COUNT * blockRecordCount);
+                loadedEnd = 0;
+                reader.loadRecords(source, layout, record, endRecord);
+                loadedStart = record - record % blockRecordCount;
+                loadedEnd = Math.ceilDiv(endRecord, blockRecordCount) * blockRecordCount;
             }
-            int length = Math.min(size - copiedSize, layout.recordSize() - recordOffset);
+            int length = Math.min(
+                    size - copiedSize,
+                    (layout.getBlockRecordCount() - record % layout.getBlockRecordCount()) * layout.recordSize()
+                            - recordOffset);
             System.arraycopy(reader.getBytes(), reader.locateRecord(record) + recordOffset, bytes, copiedSize, length);
             copiedSize += length;
         }

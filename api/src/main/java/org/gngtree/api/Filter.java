@@ -1,0 +1,56 @@
+package org.gngtree.api;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.LocalDate;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Conditions on the label and the attributes of a row, such as {@code {"finger": {"in": [1, 2]}, "enrolled": {"gte":
+ * "2020-01-01"}}}. The operators are eq, in, not_in, gt, gte, lt, lte and exists. All conditions must hold, "or" takes a list
+ * of filters, and "label" names the label. The server checks the filter against the dataset's columns.
+ */
+public record Filter(@JsonValue JsonNode json) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public Filter {}
+
+    /** Parses {@code text}, or throws {@link ErrorCode#INVALID_REQUEST} if it is no JSON document or repeats a name. */
+    public static Filter fromJson(String text) {
+        try {
+            return new Filter(ApiJson.MAPPER.readTree(text));
+        } catch (JacksonException error) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST, "filter is invalid JSON: " + error.getOriginalMessage(), error);
+        }
+    }
+
+    /** Converts nested maps and collections of strings, integers, booleans and {@link LocalDate}s. */
+    public static Filter fromMap(Map<String, ?> conditions) {
+        return new Filter(ApiJson.MAPPER.valueToTree(conditions));
+    }
+
+    public static Filter createEqual(String column, Object value) {
+        return fromMap(Map.of(column, Map.of("eq", value)));
+    }
+
+    public static Filter createIn(String column, Collection<?> values) {
+        return fromMap(Map.of(column, Map.of("in", values)));
+    }
+
+    /** Returns the filter that passes the rows of at least one of {@code filters}. */
+    public static Filter createOr(List<Filter> filters) {
+        ObjectNode json = ApiJson.MAPPER.createObjectNode();
+        json.putArray("or").addAll(filters.stream().map(Filter::json).toList());
+        return new Filter(json);
+    }
+
+    @Override
+    public String toString() {
+        return json.toString();
+    }
+}

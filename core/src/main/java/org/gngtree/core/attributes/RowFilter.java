@@ -1,0 +1,77 @@
+package org.gngtree.core.attributes;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A typed predicate on the label and the attributes of a row. Immutable, with equality by value. */
+public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.Any {
+    /** The filter without a condition. */
+    RowFilter ALL_ROWS = new All(List.of());
+
+    /** Returns whether every possible row passes without a test of its values. */
+    default boolean isUnconditional() {
+        return switch (this) {
+            case Condition _ -> false;
+            case All all -> all.operands.stream().allMatch(RowFilter::isUnconditional);
+            case Any any -> any.operands.stream().anyMatch(RowFilter::isUnconditional);
+        };
+    }
+
+    /** Returns the distinct columns that the filter tests. */
+    default List<ColumnSelector> listColumns() {
+        return streamConditions().map(Condition::getColumn).distinct().toList();
+    }
+
+    private Stream<Condition> streamConditions() {
+        return switch (this) {
+            case Condition condition -> Stream.of(condition);
+            case All all -> all.operands.stream().flatMap(operand -> operand.streamConditions());
+            case Any any -> any.operands.stream().flatMap(operand -> operand.streamConditions());
+        };
+    }
+
+    /** Returns the indexes of the rows of {@code table} that pass. */
+    default BitSet selectRows(FilterTable table) throws IOException {
+        BitSet rows = new BitSet();
+        switch (this) {
+            case Condition condition -> rows = table.selectRows(condition);
+            case All all -> {
+                rows.set(0, table.countRows());
+                for (int index = 0; index < all.operands.size() && !rows.isEmpty(); index++) {
+                    rows.and(all.operands.get(index).selectRows(table));
+                }
+            }
+            case Any any -> {
+                for (RowFilter operand : any.operands) {
+                    rows.or(operand.selectRows(table));
+                }
+            }
+        }
+        return rows;
+    }
+
+    /** Returns the form for messages, which is empty for {@link #ALL_ROWS}. Equal filters have equal bytes. */
+    default byte[] toBytes() {
+        return FilterCodec.encodeFilter(this);
+    }
+
+    static RowFilter fromBytes(byte[] bytes) {
+        return FilterCodec.decodeFilter(bytes);
+    }
+
+    /** Passes the rows that pass all {@code operands}. */
+    record All(List<RowFilter> operands) implements RowFilter {
+        public All {
+            operands = List.copyOf(operands);
+        }
+    }
+
+    /** Passes the rows that pass at least one of {@code operands}. */
+    record Any(List<RowFilter> operands) implements RowFilter {
+        public Any {
+            operands = List.copyOf(operands);
+        }
+    }
+}
