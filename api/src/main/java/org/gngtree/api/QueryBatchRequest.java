@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queries of any types that one version answers together. The queries themselves name no version, timeout or attributes.
+ * Queries of any types that one version answers together. The queries themselves name no version, timeout, attributes, filter or case id.
  *
  * @param version the exact version to search; by default the latest one
  * @param minVersion the oldest version that may answer
@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param knownClusterId if given, a cluster with another id ignores {@code minRevision}; the Java client sets it
  * @param timeoutSeconds the timeout of the whole batch
  * @param attributes the attribute columns whose values come with each hit
+ * @param filter restricts every answer to the rows that pass it
+ * @param caseId a reference that goes into the audit entry
  */
 public record QueryBatchRequest(
         @Nullable List<QueryRequest> queries,
@@ -23,7 +25,9 @@ public record QueryBatchRequest(
         @Nullable Long minRevision,
         @Nullable String knownClusterId,
         @Nullable Double timeoutSeconds,
-        @Nullable List<String> attributes) {
+        @Nullable List<String> attributes,
+        @Nullable Filter filter,
+        @Nullable String caseId) {
     public static final int MAX_QUERY_COUNT = 256;
 
     /** The largest sum of k. It bounds the work of a batch. */
@@ -37,7 +41,7 @@ public record QueryBatchRequest(
             @Nullable Long version,
             @Nullable Long minVersion,
             @Nullable Double timeoutSeconds) {
-        this(queries, version, minVersion, null, null, null, timeoutSeconds, null);
+        this(queries, version, minVersion, null, null, null, timeoutSeconds, null, null, null);
     }
 
     /** Returns a batch for the latest version. */
@@ -54,7 +58,9 @@ public record QueryBatchRequest(
                 minRevision,
                 knownClusterId,
                 timeoutSeconds,
-                attributes);
+                attributes,
+                filter,
+                caseId);
     }
 
     public QueryBatchRequest withMinRevision(@Nullable Long newMinRevision) {
@@ -70,10 +76,25 @@ public record QueryBatchRequest(
                 newMinRevision,
                 newKnownClusterId,
                 timeoutSeconds,
-                attributes);
+                attributes,
+                filter,
+                caseId);
     }
 
     public QueryBatchRequest withAttributes(@Nullable List<String> newAttributes) {
+        return withOptions(newAttributes, filter, caseId);
+    }
+
+    public QueryBatchRequest withFilter(@Nullable Filter newFilter) {
+        return withOptions(attributes, newFilter, caseId);
+    }
+
+    public QueryBatchRequest withCaseId(@Nullable String newCaseId) {
+        return withOptions(attributes, filter, newCaseId);
+    }
+
+    private QueryBatchRequest withOptions(
+            @Nullable List<String> newAttributes, @Nullable Filter newFilter, @Nullable String newCaseId) {
         return new QueryBatchRequest(
                 queries,
                 version,
@@ -82,6 +103,8 @@ public record QueryBatchRequest(
                 minRevision,
                 knownClusterId,
                 timeoutSeconds,
-                newAttributes);
+                newAttributes,
+                newFilter,
+                newCaseId);
     }
 }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param explain whether the answer includes an {@link Explanation}
  * @param plan how the query reaches the workers; a batch follows the plan of its first query
  * @param attributes the attribute columns whose values come with each hit
+ * @param filter restricts the answer to the rows that pass it
+ * @param caseId a reference that goes into the audit entry
  */
 public record QueryRequest(
         @Nullable String type,
@@ -41,7 +43,9 @@ public record QueryRequest(
         @Nullable Double timeoutSeconds,
         @Nullable Boolean explain,
         @Nullable QueryPlan plan,
-        @Nullable List<String> attributes) {
+        @Nullable List<String> attributes,
+        @Nullable Filter filter,
+        @Nullable String caseId) {
 
     public static QueryRequest createKnn(float[] vector, int k) {
         return create("knn", toDoubles(vector), k, null, null, null, null);
@@ -81,23 +85,31 @@ public record QueryRequest(
     }
 
     public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
-        return withOptions(newAfterId, newLimit, timeoutSeconds, explain, plan, attributes);
+        return withOptions(newAfterId, newLimit, timeoutSeconds, explain, plan, attributes, filter, caseId);
     }
 
     public QueryRequest withTimeout(@Nullable Double newTimeoutSeconds) {
-        return withOptions(afterId, limit, newTimeoutSeconds, explain, plan, attributes);
+        return withOptions(afterId, limit, newTimeoutSeconds, explain, plan, attributes, filter, caseId);
     }
 
     public QueryRequest withExplain() {
-        return withOptions(afterId, limit, timeoutSeconds, true, plan, attributes);
+        return withOptions(afterId, limit, timeoutSeconds, true, plan, attributes, filter, caseId);
     }
 
     public QueryRequest withPlan(@Nullable QueryPlan newPlan) {
-        return withOptions(afterId, limit, timeoutSeconds, explain, newPlan, attributes);
+        return withOptions(afterId, limit, timeoutSeconds, explain, newPlan, attributes, filter, caseId);
     }
 
     public QueryRequest withAttributes(@Nullable List<String> newAttributes) {
-        return withOptions(afterId, limit, timeoutSeconds, explain, plan, newAttributes);
+        return withOptions(afterId, limit, timeoutSeconds, explain, plan, newAttributes, filter, caseId);
+    }
+
+    public QueryRequest withFilter(@Nullable Filter newFilter) {
+        return withOptions(afterId, limit, timeoutSeconds, explain, plan, attributes, newFilter, caseId);
+    }
+
+    public QueryRequest withCaseId(@Nullable String newCaseId) {
+        return withOptions(afterId, limit, timeoutSeconds, explain, plan, attributes, filter, newCaseId);
     }
 
     private static QueryRequest create(
@@ -116,6 +128,8 @@ public record QueryRequest(
                 squaredRadius,
                 lower,
                 upper,
+                null,
+                null,
                 null,
                 null,
                 null,
@@ -153,7 +167,9 @@ public record QueryRequest(
                 timeoutSeconds,
                 explain,
                 plan,
-                attributes);
+                attributes,
+                filter,
+                caseId);
     }
 
     private QueryRequest withOptions(
@@ -162,7 +178,9 @@ public record QueryRequest(
             @Nullable Double newTimeoutSeconds,
             @Nullable Boolean newExplain,
             @Nullable QueryPlan newPlan,
-            @Nullable List<String> newAttributes) {
+            @Nullable List<String> newAttributes,
+            @Nullable Filter newFilter,
+            @Nullable String newCaseId) {
         return new QueryRequest(
                 type,
                 vector,
@@ -181,7 +199,9 @@ public record QueryRequest(
                 newTimeoutSeconds,
                 newExplain,
                 newPlan,
-                newAttributes);
+                newAttributes,
+                newFilter,
+                newCaseId);
     }
 
     static double[] toDoubles(float[] values) {

@@ -25,6 +25,9 @@ public final class QueryParser {
         if (request.minRevision() != null) {
             Arguments.checkRange("min_revision", request.minRevision(), 0, Long.MAX_VALUE);
         }
+        if (request.filter() != null) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "queries take no filter yet");
+        }
         long afterId = Objects.requireNonNullElse(request.afterId(), -1L);
         int limit = Objects.requireNonNullElse(request.limit(), Query.MAX_HIT_COUNT + 1);
         if (request.limit() != null) {
@@ -98,7 +101,7 @@ public final class QueryParser {
                         + advice);
     }
 
-    /** Returns the queries of a batch, each with the version fields, the attributes and the timeout of the batch. */
+    /** Returns the queries of a batch, each with the fields that the batch has for all of them. */
     public static List<QueryRequest> checkBatch(QueryBatchRequest batch) {
         List<QueryRequest> queries = Arguments.checkPresent("queries", batch.queries());
         Arguments.checkRange("the length of 'queries'", queries.size(), 1, QueryBatchRequest.MAX_QUERY_COUNT);
@@ -120,7 +123,13 @@ public final class QueryParser {
             if (query.attributes() != null) {
                 throw new ApiException(ErrorCode.INVALID_REQUEST, name + ": 'attributes' belongs to the batch");
             }
+            if (query.filter() != null || query.caseId() != null) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST, name + ": 'filter' and 'case_id' belong to the batch");
+            }
             checked.add(query.withAttributes(batch.attributes())
+                    .withFilter(batch.filter())
+                    .withCaseId(batch.caseId())
                     .withVersion(batch.version())
                     .withMinVersion(batch.minVersion())
                     .withKnownGeneration(batch.knownGeneration())

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
@@ -18,7 +19,7 @@ public final class SearchCodecs {
     /** Another version may be sent only from a new feature level on. */
     private static final byte FORMAT_VERSION = 1;
 
-    /** Layout: int64 build id, int64 content hash, int64 revision, int64 edit revision, int64 request id, int64 timeout, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
+    /** Layout: int64 build id, int64 content hash, int64 revision, int64 edit revision, int64 request id, int64 timeout, the filter, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
     /** Layout: int64 worker time, the int32 count of deferred parts, each with its int32 query index and its rows as hits, then per shard query: the counts, then the hits, which are empty if the shard query was cancelled. */
@@ -32,14 +33,19 @@ public final class SearchCodecs {
             fields.add(shardQuery.query().toBytes());
             fields.add(encodeShards(shardQuery.shards()));
         }
-        ByteBuffer buffer =
-                allocateMessage(6 * Long.BYTES + request.shardQueries().size() * (Double.BYTES + 1) + sumSizes(fields));
+        byte[] filter = request.filter().toBytes();
+        ByteBuffer buffer = allocateMessage(6 * Long.BYTES
+                + Integer.BYTES
+                + filter.length
+                + request.shardQueries().size() * (Double.BYTES + 1)
+                + sumSizes(fields));
         buffer.putLong(request.getBuild().id())
                 .putLong(request.getBuild().contentHash())
                 .putLong(request.snapshot().revision())
                 .putLong(request.snapshot().editRevision())
                 .putLong(request.requestId())
                 .putLong(request.timeoutNanos());
+        putField(buffer, filter);
         for (int index = 0; index < request.shardQueries().size(); index++) {
             ShardQuery shardQuery = request.shardQueries().get(index);
             buffer.putDouble(shardQuery.bound()).put((byte) shardQuery.replicaIndex());
@@ -55,6 +61,7 @@ public final class SearchCodecs {
         SnapshotKey snapshot = new SnapshotKey(build, buffer.getLong(), buffer.getLong());
         long requestId = buffer.getLong();
         long timeoutNanos = buffer.getLong();
+        RowFilter filter = RowFilter.fromBytes(getField(buffer));
         List<ShardQuery> shardQueries = new ArrayList<>();
         while (buffer.hasRemaining()) {
             double bound = buffer.getDouble();
@@ -62,7 +69,7 @@ public final class SearchCodecs {
             shardQueries.add(new ShardQuery(
                     Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
         }
-        return new SearchRequest(snapshot, requestId, timeoutNanos, shardQueries);
+        return new SearchRequest(snapshot, requestId, timeoutNanos, filter, shardQueries);
     }
 
     /** A list of indexes is smaller than a bit set, because a worker holds few of a version's shards. */

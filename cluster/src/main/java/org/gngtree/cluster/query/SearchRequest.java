@@ -3,6 +3,7 @@ package org.gngtree.cluster.query;
 import java.util.List;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.SnapshotKey;
+import org.gngtree.core.attributes.RowFilter;
 
 /**
  * All shard queries of one request for one worker or relay.
@@ -10,7 +11,12 @@ import org.gngtree.cluster.catalog.SnapshotKey;
  * @param requestId identifies the client's request in {@link SearchMethods#CHECK_PROGRESS}
  * @param timeoutNanos how long the sender still waits; the worker then cancels the shard queries
  */
-public record SearchRequest(SnapshotKey snapshot, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {
+public record SearchRequest(
+        SnapshotKey snapshot, long requestId, long timeoutNanos, RowFilter filter, List<ShardQuery> shardQueries) {
+    public SearchRequest(SnapshotKey snapshot, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {
+        this(snapshot, requestId, timeoutNanos, RowFilter.ALL_ROWS, shardQueries);
+    }
+
     public BuildKey getBuild() {
         return snapshot.build();
     }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ public final class Condition implements RowFilter {
 
     /** Distinct and ascending. */
     private final AttributeColumn operands;
+
+    /** See {@link #getEncodedFields}. */
+    private final byte[] encodedFields;
 
     /** A comparison takes one of {@code operands}, and a test for null none. They must have no null and the type of {@code column}. */
     public Condition(ColumnSelector column, Operator operator, AttributeColumn operands) {
@@ -31,6 +35,7 @@ public final class Condition implements RowFilter {
         this.column = column;
         this.operator = operator;
         this.operands = sortDistinct(operands);
+        encodedFields = encodeFields();
     }
 
     public ColumnSelector getColumn() {
@@ -108,15 +113,20 @@ public final class Condition implements RowFilter {
     }
 
     /** Layout: the column, uint8 operator, int32 operand count, and the operands as {@link AttributeColumn#writeValue} writes them. */
-    byte[] encodeFields() {
+    byte[] getEncodedFields() {
+        return encodedFields;
+    }
+
+    private byte[] encodeFields() {
         byte[] key = column.key().getBytes(StandardCharsets.UTF_8);
-        ByteBuffer buffer = Buffers.allocate(2 * Integer.BYTES + 2 + key.length + (int) operands.countBytes());
+        byte[] bytes = new byte[2 * Integer.BYTES + 2 + key.length + (int) operands.countBytes()];
+        ByteBuffer buffer = Buffers.wrap(bytes);
         buffer.putInt(key.length).put(key).put(column.type().toCode());
         buffer.put(operator.code).putInt(operands.countRows());
         for (int row = 0; row < operands.countRows(); row++) {
             operands.writeValue(row, buffer);
         }
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        return Arrays.copyOf(bytes, buffer.position());
     }
 
     static Condition decodeFields(ByteBuffer buffer) {
@@ -136,6 +146,9 @@ public final class Condition implements RowFilter {
     }
 
     private static AttributeColumn sortDistinct(AttributeColumn values) {
+        if (IntStream.range(1, values.countRows()).allMatch(row -> values.compareRows(row - 1, row) < 0)) {
+            return values;
+        }
         Comparator<Integer> order = values::compareRows;
         TreeSet<Integer> rows = new TreeSet<>(order);
         for (int row = 0; row < values.countRows(); row++) {
@@ -148,12 +161,12 @@ public final class Condition implements RowFilter {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Condition condition && Arrays.equals(encodeFields(), condition.encodeFields());
+        return other instanceof Condition condition && Arrays.equals(encodedFields, condition.encodedFields);
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(encodeFields());
+        return Arrays.hashCode(encodedFields);
     }
 
     /** Omits the operands, which can identify a person. */

@@ -30,7 +30,7 @@ final class FilterCodec {
         switch (filter) {
             case Condition condition -> {
                 output.write(CONDITION);
-                output.writeBytes(condition.encodeFields());
+                output.writeBytes(condition.getEncodedFields());
             }
             case RowFilter.All all -> writeOperands(ALL, all.operands(), output);
             case RowFilter.Any any -> writeOperands(ANY, any.operands(), output);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.Filter;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -54,6 +55,9 @@ final class JsonSchemas {
         if (rawType == Object.class) {
             schema.putArray("type").add("string").add("integer").add("null");
             return schema;
+        }
+        if (rawType == Filter.class) {
+            return schema.put("type", "object").put("additionalProperties", true);
         }
         if (rawType.isArray()) {
             return schema.put("type", "array").set("items", createSchema(rawType.getComponentType()));

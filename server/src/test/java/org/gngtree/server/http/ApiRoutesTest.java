@@ -128,7 +128,7 @@ class ApiRoutesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-                    POST /v1/datasets/d/query | {"kk": 1} | field 'kk' is unknown; the fields are after_id, attributes, explain, k,
+                    POST /v1/datasets/d/query | {"kk": 1} | field 'kk' is unknown; the fields are after_id, attributes, case_id, explain,
                     POST /v1/datasets/d/query | {"k": 1.5} | field 'k' must be a 32-bit integer
                     POST /v1/datasets/d/query | {"k": 99999999999} | field 'k' must be a 32-bit integer
                     POST /v1/datasets/d/query | {"vector": [1, "x"]} | field 'vector[1]' must be a number

@@ -28,6 +28,7 @@ import org.gngtree.cluster.column.AnswerColumns;
 import org.gngtree.cluster.column.ColumnLookup;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
+import org.gngtree.cluster.query.FilterParser;
 import org.gngtree.cluster.query.HitAccumulator;
 import org.gngtree.cluster.query.QueryParser;
 import org.gngtree.cluster.query.input.InputScan;
@@ -182,7 +183,16 @@ public final class QueryService {
                     .orElseGet(() -> deadline.runWithDeadline(() ->
                             manifests.getManifest(snapshot.catalog(), build.id(), Deadline.MAX_TIMEOUT, queryEnd)));
             ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
-                    node, routes, snapshot.catalog(), snapshotKey, nextRequestId.getAndIncrement(), deadline, memory);
+                    node,
+                    routes,
+                    snapshot.catalog(),
+                    snapshotKey,
+                    FilterParser.parseFilter(
+                            first.filter(),
+                            snapshot.catalog().requireDataset(dataset).getSchema()),
+                    nextRequestId.getAndIncrement(),
+                    deadline,
+                    memory);
             List<QueryProgress> results = new DistributedSearch(
                             node.scheduler(),
                             deadline,

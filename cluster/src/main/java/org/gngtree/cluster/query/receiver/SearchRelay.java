@@ -70,6 +70,7 @@ final class SearchRelay {
                     routes,
                     findCatalog(request.getBuild()),
                     request.snapshot(),
+                    request.filter(),
                     request.requestId(),
                     deadline,
                     memory);

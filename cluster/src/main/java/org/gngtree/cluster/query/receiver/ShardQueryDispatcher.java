@@ -36,6 +36,7 @@ import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.SearchResult;
 
@@ -53,6 +54,7 @@ final class ShardQueryDispatcher {
     private final SearchRoutes routes;
     private final Catalog catalog;
     private final SnapshotKey snapshot;
+    private final RowFilter filter;
     private final BuildKey build;
     private final long requestId;
     private final Deadline deadline;
@@ -73,6 +75,7 @@ final class ShardQueryDispatcher {
             SearchRoutes routes,
             Catalog catalog,
             SnapshotKey snapshot,
+            RowFilter filter,
             long requestId,
             Deadline deadline,
             RequestMemory memory) {
@@ -80,6 +83,7 @@ final class ShardQueryDispatcher {
         this.routes = routes;
         this.catalog = catalog;
         this.snapshot = snapshot;
+        this.filter = filter;
         this.build = snapshot.build();
         this.requestId = requestId;
         progressNanoTime = node.scheduler().getNanoTime();
@@ -334,7 +338,7 @@ final class ShardQueryDispatcher {
         callCount++;
         long requestBytes = ShardQuery.estimateBytes(sentQueries);
         memory.addBytes(requestBytes);
-        return sender.apply(new SearchRequest(snapshot, requestId, deadline.getRemainingNanos(), sentQueries))
+        return sender.apply(new SearchRequest(snapshot, requestId, deadline.getRemainingNanos(), filter, sentQueries))
                 .whenComplete((_, _) -> memory.removeBytes(requestBytes))
                 .thenApply(reply -> {
                     deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));
