@@ -39,13 +39,13 @@ public final class FilterParser {
         this.schema = schema;
     }
 
-    /** Returns {@link RowFilter#ALL_ROWS} itself if {@code filter} is null or passes every row without a test. */
+    /** Returns {@link RowFilter.All#ROWS} itself if {@code filter} is null or passes every row without a test. */
     public static RowFilter parseFilter(@Nullable Filter filter, DatasetSchema schema) {
         if (filter == null) {
-            return RowFilter.ALL_ROWS;
+            return RowFilter.All.ROWS;
         }
         RowFilter parsed = new FilterParser(schema).parseConditions(filter.json(), "filter", 0);
-        return parsed.isUnconditional() ? RowFilter.ALL_ROWS : parsed;
+        return parsed.isUnconditional() ? RowFilter.All.ROWS : parsed;
     }
 
     private RowFilter parseConditions(JsonNode json, String path, int depth) {

@@ -14,7 +14,7 @@ import org.gngtree.core.attributes.RowFilter;
 public record SearchRequest(
         SnapshotKey snapshot, long requestId, long timeoutNanos, RowFilter filter, List<ShardQuery> shardQueries) {
     public SearchRequest(SnapshotKey snapshot, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {
-        this(snapshot, requestId, timeoutNanos, RowFilter.ALL_ROWS, shardQueries);
+        this(snapshot, requestId, timeoutNanos, RowFilter.All.ROWS, shardQueries);
     }
 
     public BuildKey getBuild() {

@@ -141,7 +141,7 @@ class FilterParserTest {
     @Test
     void recognizesFilterThatPassesAllRows() {
         assertThat(FilterParser.parseFilter(Filter.fromJson("{\"or\": [{\"key\": {\"eq\": 1}}, {}]}"), SCHEMA))
-                .isSameAs(RowFilter.ALL_ROWS);
+                .isSameAs(RowFilter.All.ROWS);
     }
 
     private static AttributeColumn repeatValues(AttributeType type, @Nullable Object... period) {

@@ -16,14 +16,14 @@ final class FilterCodec {
 
     static byte[] encodeFilter(RowFilter filter) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        if (!filter.equals(RowFilter.ALL_ROWS)) {
+        if (!filter.equals(RowFilter.All.ROWS)) {
             writeFilter(filter, output);
         }
         return output.toByteArray();
     }
 
     static RowFilter decodeFilter(byte[] bytes) {
-        return bytes.length == 0 ? RowFilter.ALL_ROWS : readFilter(Buffers.wrap(bytes));
+        return bytes.length == 0 ? RowFilter.All.ROWS : readFilter(Buffers.wrap(bytes));
     }
 
     private static void writeFilter(RowFilter filter, ByteArrayOutputStream output) {

@@ -7,8 +7,6 @@ import java.util.stream.Stream;
 
 /** A typed predicate on the label and the attributes of a row. Immutable, with equality by value. */
 public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.Any {
-    /** The filter without a condition. */
-    RowFilter ALL_ROWS = new All(List.of());
 
     /** Returns whether every possible row passes without a test of its values. */
     default boolean isUnconditional() {
@@ -52,7 +50,7 @@ public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.An
         return rows;
     }
 
-    /** Returns the form for messages, which is empty for {@link #ALL_ROWS}. Equal filters have equal bytes. */
+    /** Returns the form for messages, which is empty for {@link All#ROWS}. Equal filters have equal bytes. */
     default byte[] toBytes() {
         return FilterCodec.encodeFilter(this);
     }
@@ -63,6 +61,9 @@ public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.An
 
     /** Passes the rows that pass all {@code operands}. */
     record All(List<RowFilter> operands) implements RowFilter {
+        /** The filter without a condition. */
+        public static final RowFilter ROWS = new All(List.of());
+
         public All {
             operands = List.copyOf(operands);
         }
