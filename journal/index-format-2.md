@@ -1,6 +1,6 @@
 # Index format 2
 
-This entry fixes a layout that is not implemented yet. Filters, a streaming nightly rebuild and a faster scan each need another
+Filters, a streaming nightly rebuild and a faster scan each need another
 index file, and every released format must be read, rebuilt and tested for ever. The format therefore changes once.
 
 ## What format 1 prevents

@@ -33,6 +33,14 @@ import org.gngtree.simulation.runtime.TestFiles;
 final class ClusterDowngrade {
     private ClusterDowngrade() {}
 
+    /** Starts all later builds as release 0.4.0 did, so that they write index format 1. {@link #downgradeCluster} needs such builds. */
+    static void useFirstIndexFormat(SimulatedCluster cluster) {
+        cluster.rewriteProposals(command -> command instanceof BuildCommands.StartBuild start
+                ? new BuildCommands.StartBuild(
+                        start.buildId(), start.subtreeRowLimit(), start.contentHash(), start.rowFileFormat(), null)
+                : command);
+    }
+
     static void downgradeCluster(SimulatedCluster cluster) {
         Map<String, byte[]> contents = new TreeMap<>();
         cluster.getNodes()

@@ -88,6 +88,7 @@ class FullWorkersTest {
     @Test
     void addedWorkersConvertTheShardsOfFullWorkers() {
         ScriptedCluster scripted = new ScriptedCluster(3, 3);
+        ClusterDowngrade.useFirstIndexFormat(scripted.cluster);
         scripted.runScenario(() -> {
             scripted.importer.uploadDistinctRows(1000);
             requireCommit(scripted, scripted.builds.submitBuildWithRowFiles(scripted.dataset));

@@ -43,6 +43,10 @@ class MigrationTest {
     private final SimulatedCluster cluster = scripted.cluster;
     private final DatasetClient datasets = new DatasetClient(cluster, scripted.dataset);
 
+    MigrationTest() {
+        ClusterDowngrade.useFirstIndexFormat(cluster);
+    }
+
     /**
      * A node loses power the first time that the conversion reaches each step: its request, each of a worker's disk
      * operations, the copying of the index file, its reply, and the proposal and commit of its command.

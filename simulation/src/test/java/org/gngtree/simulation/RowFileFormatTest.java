@@ -1,13 +1,17 @@
 package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.time.Duration;
 import java.util.SortedMap;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.io.FileHeader;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedFile;
@@ -37,6 +41,27 @@ class RowFileFormatTest {
             scripted.convergence.waitUntilResolved(
                     "row-file-is-refilled", () -> scenario.listRowFiles().containsKey(name) ? null : "it is missing");
             assertThat(scenario.listRowFiles().get(name).getContents()).isEqualTo(expectedContents);
+        });
+    }
+
+    @Test
+    void lostIndexFileOfAnEarlierReleaseIsRebuiltWithItsOriginalBytes() {
+        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
+            scenario.buildVersionWithoutRowFileIds();
+            Blob index = scenario.getIndexBlob(0);
+            scenario.destroyFile(index.name());
+            restartWorkers();
+            scripted.convergence.awaitStorage();
+            byte[] contents = scripted.listHolders(scenario.getIndexBlob(0))
+                    .getFirst()
+                    .getMachine()
+                    .getDisk()
+                    .getFiles()
+                    .get(index.name())
+                    .getContents();
+            assertThat(index.matchesContents(contents)).isTrue();
+            assertThatCode(() -> new FileHeader("index", 1, index.name()).checkFile(new ArrayByteSource(contents)))
+                    .doesNotThrowAnyException();
         });
     }
 

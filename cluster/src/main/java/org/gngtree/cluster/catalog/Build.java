@@ -12,6 +12,7 @@ import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.rows.RowFileFormat;
+import org.gngtree.core.shard.IndexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,10 @@ public record Build(
 
     public RowFileFormat resolveRowFileFormat() {
         return Objects.requireNonNullElse(rowFileFormat, RowFileFormat.WITHOUT_IDS);
+    }
+
+    public IndexFormat resolveIndexFormat() {
+        return featureLevel == null ? IndexFormat.MONOLITHIC : IndexFormat.RELOCATABLE;
     }
 
     Build withStart(long limit, @Nullable Long hash, @Nullable RowFileFormat format, @Nullable Integer level) {

@@ -34,6 +34,7 @@ import org.gngtree.core.rows.RowFileFormat;
 import org.gngtree.core.rows.RowFileIds;
 import org.gngtree.core.shard.ChunkFile;
 import org.gngtree.core.shard.DamagedIndex;
+import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
 
@@ -141,8 +142,11 @@ public final class SurvivingRows {
             Tasks.tryAction("Fetching " + indexName, () -> transfer.fetchBlob(blob));
         }
         if (!store.isIntact(indexName)) {
+            IndexFormat format = node.getCatalog()
+                    .requireBuild(BlobNames.getOwnerId(indexName))
+                    .resolveIndexFormat();
             return store.streamBlob(indexName, Scheduler.WorkClass.BACKGROUND, source -> {
-                DamagedIndex index = new DamagedIndex(new ZeroFillingSource(source), indexName);
+                DamagedIndex index = new DamagedIndex(new ZeroFillingSource(source), indexName, format);
                 page.selectRows(Math.toIntExact(index.getSummary().getRowCount()), index::getId);
                 return index.getSummary();
             });

@@ -20,7 +20,6 @@ import org.gngtree.core.shard.SegmentSpan;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.tree.Subtree;
 
 /**
  * Writes a {@link CellFile}: the header, a frame with the int32 dimension and a byte that is 1 if the cells are exact, and the groups of
@@ -69,14 +68,7 @@ public final class CellFileWriter {
         return rows -> file.addRows(rows.getValues(), rows.getRowCount());
     }
 
-    /** Writes the exact cells of a shard in memory. */
-    public static void writeFromSubtrees(
-            OutputStream output, String instanceId, ShardSummary summary, List<Subtree> subtrees) throws IOException {
-        Subtree.streamLeaves(
-                subtrees, createSink(output, instanceId, ShardShape.fromSummaries(summary.decodeSubtrees())));
-    }
-
-    /** Writes the same bytes as {@link #writeFromSubtrees}, from the shard's stored rows. */
+    /** Writes the same bytes as {@link #createSink}, from the shard's stored rows. */
     public static void writeFromRows(OutputStream output, String instanceId, ShardSummary summary, RowReader rows)
             throws IOException {
         RowSink sink = createSink(output, instanceId, ShardShape.fromSummaries(summary.decodeSubtrees()));

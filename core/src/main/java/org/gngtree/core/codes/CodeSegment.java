@@ -37,6 +37,7 @@ public final class CodeSegment {
     private static final int HEADER_SIZE = 2 * Integer.BYTES;
     private static final int ARRAY_OVERHEAD_BYTES = 24;
 
+    final Codebook codebook;
     final CodeBasis basis;
     final Normalization normalization;
     final CodeGrid grid;
@@ -52,10 +53,11 @@ public final class CodeSegment {
     /** The serialized part of an array. */
     private record Section(byte[] bytes, int offset, int size) {}
 
-    CodeSegment(CodeBasis basis, Normalization normalization, int rowCount) {
-        this.basis = basis;
-        this.normalization = normalization;
-        grid = CodeGrid.createEmpty(basis.dimension);
+    CodeSegment(Codebook codebook, int rowCount) {
+        this.codebook = codebook;
+        basis = codebook.basis;
+        normalization = codebook.normalization;
+        grid = codebook.grid;
         blockCount = Math.ceilDiv(rowCount, BLOCK_ROW_COUNT);
         stageCount = Math.ceilDiv(basis.dimension, STAGE_AXIS_COUNT);
         errors = new byte[rowCount];
@@ -80,12 +82,7 @@ public final class CodeSegment {
      */
     public byte[] toBytes() {
         ByteBuffer buffer = ByteBuffer.allocate(getSerializedSize()).order(ByteOrder.LITTLE_ENDIAN);
-        buffer.putInt(getRowCount()).putInt(Math.getExponent(normalization.scale()));
-        for (int axis = 0; axis < basis.dimension; axis++) {
-            buffer.putFloat(normalization.centre()[axis])
-                    .putFloat(grid.steps()[axis])
-                    .putFloat(grid.curvatures()[axis]);
-        }
+        codebook.writeGrid(buffer.putInt(getRowCount()));
         listSections().forEach(section -> buffer.put(section.bytes(), section.offset(), section.size()));
         return buffer.array();
     }
@@ -97,25 +94,13 @@ public final class CodeSegment {
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int rowCount = buffer.getInt();
-        int exponent = buffer.getInt();
         checkRowCount(rowCount);
-        if (Math.abs((long) exponent) > Normalization.MAX_SCALE_EXPONENT) {
-            throw new IllegalArgumentException("a code segment cannot have scale exponent " + exponent);
-        }
-        float[] centre = new float[basis.dimension];
-        CodeSegment segment = new CodeSegment(basis, new Normalization(centre, Math.scalb(1.0, exponent)), rowCount);
+        CodeSegment segment = new CodeSegment(Codebook.readGrid(basis, buffer), rowCount);
         if (bytes.length != segment.getSerializedSize()) {
             throw new IllegalArgumentException("a code segment of " + rowCount + " rows must have "
                     + segment.getSerializedSize() + " bytes, got " + bytes.length);
         }
-        for (int axis = 0; axis < basis.dimension; axis++) {
-            centre[axis] = buffer.getFloat();
-            segment.grid.steps()[axis] = buffer.getFloat();
-            segment.grid.curvatures()[axis] = buffer.getFloat();
-            if (!Float.isFinite(centre[axis]) || !segment.grid.isValid(axis)) {
-                throw new IllegalArgumentException("a code segment has an invalid centre or grid on axis " + axis);
-            }
-        }
+
         segment.listSections().forEach(section -> buffer.get(section.bytes(), section.offset(), section.size()));
         segment.columnStore = ColumnStore.OnHeap.createForScans(segment.getHeapColumns(), basis.dimension);
         return segment;

@@ -32,7 +32,9 @@ public final class SegmentEncoder {
                 rows,
                 rowIndexes,
                 Math.clamp(rowIndexes.length / ROWS_PER_SAMPLE_ROW, MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT));
-        segment = new CodeSegment(basis, Normalization.fitRows(rows, sampleRows), rowIndexes.length);
+        segment = new CodeSegment(
+                new Codebook(basis, Normalization.fitRows(rows, sampleRows), CodeGrid.createEmpty(basis.dimension)),
+                rowIndexes.length);
         dimension = rows.getDimension();
         isExactInFloat32 = segment.normalization.isExactInFloat32();
         normalizedRows = new float[dimension * BLOCK_ROW_COUNT];

@@ -19,6 +19,9 @@ public final class SectionReader {
     private long salt;
     private long position;
 
+    /** The position from which the checksums of frames count. */
+    private long origin;
+
     /** Checks that the file starts with {@code expectedHeader}. */
     public SectionReader(ByteSource source, FileHeader expectedHeader) throws IOException {
         this(source, expectedHeader, source.getSize());
@@ -30,6 +33,26 @@ public final class SectionReader {
         this.fileSize = fileSize;
         this.salt = header.computeSalt();
         this.position = header.toBytes().length;
+    }
+
+    private SectionReader(ByteSource source, long key, long position, long size) {
+        this.source = source;
+        this.fileSize = position + size;
+        this.salt = key;
+        this.position = position;
+        this.origin = position;
+    }
+
+    /** Reads the {@code size} bytes of frames that followed {@link SectionWriter#startPart}. */
+    public static SectionReader openPart(ByteSource source, long key, long position, long size) {
+        return new SectionReader(source, key, position, size);
+    }
+
+    /** Reads the frames from {@code position} on that have the salt of {@code header}, which it does not check. */
+    public static SectionReader openAtPosition(ByteSource source, FileHeader header, long position) throws IOException {
+        SectionReader reader = new SectionReader(source, header, source.getSize());
+        reader.position = Math.max(reader.position, position);
+        return reader;
     }
 
     /** Checks neither the header nor the size of the file. The salt still rejects the sections of another file. */
@@ -58,7 +81,7 @@ public final class SectionReader {
         readBytes(source, framePosition + SectionWriter.FRAME_PREFIX_SIZE, payload, size);
         ByteBuffer checksum = Buffers.allocate(Integer.BYTES);
         source.readFully(position - Integer.BYTES, checksum);
-        if (checksum.getInt(0) != Checksums.computeSaltedCrc(payload, 0, size, salt, framePosition)) {
+        if (checksum.getInt(0) != Checksums.computeSaltedCrc(payload, 0, size, salt, framePosition - origin)) {
             throw new CorruptDataException("frame at position " + framePosition + " fails its checksum");
         }
         return payload;

@@ -17,6 +17,9 @@ public final class SectionWriter {
     private long salt;
     private long position;
 
+    /** The position from which the checksums of frames count. */
+    private long origin;
+
     /** Writes the header. The caller flushes and closes {@code output}. */
     public SectionWriter(OutputStream output, FileHeader header) throws IOException {
         this.output = output;
@@ -36,7 +39,7 @@ public final class SectionWriter {
 
     /** Writes a section that is read as a whole: int32 size, its complement, the payload and its salted CRC32C. */
     public void writeFrame(byte[] payload) throws IOException {
-        int checksum = Checksums.computeSaltedCrc(payload, 0, payload.length, salt, position);
+        int checksum = Checksums.computeSaltedCrc(payload, 0, payload.length, salt, position - origin);
         writeBytes(Buffers.allocate(FRAME_PREFIX_SIZE)
                 .putInt(payload.length)
                 .putInt(~payload.length)
@@ -47,8 +50,20 @@ public final class SectionWriter {
 
     /** Ends the file with a frame that {@link SectionReader#readFooter} reads first, so it has the header's salt. */
     public void writeFooter(byte[] payload) throws IOException {
-        salt = headerSalt;
+        endPart();
         writeFrame(payload);
+    }
+
+    /** Starts frames whose checksums depend on {@code key}, but not on the file or on their position in it. See {@link SectionReader#openPart}. */
+    public void startPart(long key) {
+        salt = key;
+        origin = position;
+    }
+
+    /** Returns to the header's salt. */
+    public void endPart() {
+        salt = headerSalt;
+        origin = 0;
     }
 
     /** Like {@link #writeBlocks}, with one call of {@code encoder} per record. */

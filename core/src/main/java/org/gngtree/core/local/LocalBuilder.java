@@ -14,7 +14,10 @@ import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.shard.ColumnEncoder;
+import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
@@ -121,7 +124,8 @@ public final class LocalBuilder {
         long constructionNanos = System.nanoTime() - startNanos;
         SquaredErrorSum squaredError = new SquaredErrorSum(subtrees, tree.getDimension());
         LocalShard files = new LocalShard(directory, shard);
-        ShardSummary summary = files.writeWithoutSync(subtrees, squaredError);
+        ShardSummary summary = files.writeWithoutSync(
+                ShardContent.create(IndexFormat.RELOCATABLE, subtrees, ColumnEncoder.NONE), squaredError);
         Future<Boolean> sync = syncPool.startTask(() -> {
             files.syncFiles();
             return true;

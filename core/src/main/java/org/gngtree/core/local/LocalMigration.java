@@ -11,7 +11,9 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.migration.ShardFileReader;
+import org.gngtree.core.shard.ColumnEncoder;
 import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 
@@ -61,7 +63,8 @@ final class LocalMigration {
         Path shardFile = getShardPath(directory, shard);
         List<Subtree> subtrees = LocalShard.readFile(
                 shardFile, source -> ShardFileReader.readSubtrees(source, LocalIndex.INSTANCE_ID, expected));
-        ShardSummary summary = new LocalShard(directory, shard).writeFiles(subtrees);
+        ShardSummary summary = new LocalShard(directory, shard)
+                .writeFiles(ShardContent.create(expected.getFormat(), subtrees, ColumnEncoder.NONE));
         DurableFiles.syncPath(directory);
         Files.delete(shardFile);
         return summary;

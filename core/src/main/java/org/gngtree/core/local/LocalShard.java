@@ -15,16 +15,16 @@ import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.rows.RowFileFormat;
 import org.gngtree.core.rows.RowFileWriter;
 import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.tree.Subtree;
 
 /** The files of one shard of a local index. The row file is the only copy of the rows, so only the cell file is optional. */
 record LocalShard(Path directory, int shardIndex) {
     /** Writes the files, replacing any others, and forces their contents to disk. */
-    ShardSummary writeFiles(List<Subtree> subtrees) throws IOException {
-        ShardSummary summary = writeWithoutSync(subtrees, _ -> {});
+    ShardSummary writeFiles(ShardContent content) throws IOException {
+        ShardSummary summary = writeWithoutSync(content, _ -> {});
         syncFiles();
         return summary;
     }
@@ -36,15 +36,15 @@ record LocalShard(Path directory, int shardIndex) {
     }
 
     /** Writes the files, which are durable only after {@link #syncFiles}. {@code leafSink} receives the rows of each leaf, in parts if it is large. */
-    ShardSummary writeWithoutSync(List<Subtree> subtrees, RowSink leafSink) throws IOException {
+    ShardSummary writeWithoutSync(ShardContent content, RowSink leafSink) throws IOException {
         try (OutputFile index = OutputFile.createCached(LocalIndex.getIndexPath(directory, shardIndex));
                 OutputFile rows = OutputFile.createUncached(LocalIndex.getRowFilePath(directory, shardIndex));
                 OutputFile cells = OutputFile.createCached(LocalIndex.getCellFilePath(directory, shardIndex))) {
-            ShardShape shape = ShardShape.fromSubtrees(subtrees);
+            ShardShape shape = content.computeShape();
             RowSink rowSink = RowFileWriter.createSink(
-                    rows.getStream(), LocalIndex.INSTANCE_ID, RowFileFormat.WITHOUT_IDS, subtrees);
+                    rows.getStream(), LocalIndex.INSTANCE_ID, RowFileFormat.WITHOUT_IDS, content);
             RowSink cellSink = CellFileWriter.createSink(cells.getStream(), LocalIndex.INSTANCE_ID, shape);
-            ShardSummary summary = IndexWriter.write(index.getStream(), LocalIndex.INSTANCE_ID, subtrees, leafRows -> {
+            ShardSummary summary = IndexWriter.write(index.getStream(), LocalIndex.INSTANCE_ID, content, leafRows -> {
                 rowSink.addRows(leafRows);
                 cellSink.addRows(leafRows);
                 leafSink.addRows(leafRows);

@@ -11,15 +11,16 @@ import org.gngtree.core.data.Buffers;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.shard.IdColumn;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.tree.Subtree;
 
 /** The first frame of {@link RowFileFormat#WITH_IDS}. It determines the position and the salt of every other section. */
 record RowFileLayout(ShardShape shape, long minId, long maxId) {
-    static RowFileLayout fromSubtrees(List<Subtree> subtrees) {
+    static RowFileLayout fromContent(ShardContent content) {
         return fromIds(
-                ShardShape.fromSubtrees(subtrees),
-                subtrees.stream()
+                content.computeShape(),
+                content.subtrees().stream()
                         .map(Subtree::rows)
                         .flatMapToLong(rows -> Arrays.stream(rows.getIds(), 0, rows.getRowCount())));
     }

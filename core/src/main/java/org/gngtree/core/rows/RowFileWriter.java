@@ -2,8 +2,8 @@ package org.gngtree.core.rows;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.LongBuffer;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
@@ -11,8 +11,8 @@ import org.gngtree.core.data.RowSink;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.FloatCodec;
 import org.gngtree.core.io.SectionWriter;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardShape;
-import org.gngtree.core.tree.Subtree;
 
 /**
  * Writes a {@link RowFile}: the header, one section of float32 records per subtree, and an empty frame.
@@ -54,22 +54,21 @@ public final class RowFileWriter {
                 + BlockLayout.computeSectionSize(Long.BYTES, rowCount);
     }
 
-    /** Starts a file, which is complete once the returned sink has received all rows of {@code subtrees} in index order. */
-    public static RowSink createSink(
-            OutputStream output, String instanceId, RowFileFormat format, List<Subtree> subtrees) throws IOException {
-        RowFileWriter file = new RowFileWriter(output, instanceId, format, RowFileLayout.fromSubtrees(subtrees));
+    /** Starts a file, which is complete once the returned sink has received all rows of {@code content} in index order. */
+    public static RowSink createSink(OutputStream output, String instanceId, RowFileFormat format, ShardContent content)
+            throws IOException {
+        RowFileLayout layout = RowFileLayout.fromContent(content);
+        RowFileWriter file = new RowFileWriter(output, instanceId, format, layout);
+        boolean hasIds = format == RowFileFormat.WITH_IDS;
+        LongBuffer ids =
+                LongBuffer.allocate(hasIds ? Math.toIntExact(layout.shape().getRowCount()) : 0);
         return rows -> {
             file.addRows(rows);
+            ids.put(rows.getIds(), 0, hasIds ? rows.getRowCount() : 0);
             if (file.remainingRowCount == 0 && !file.sections.hasNext()) {
-                file.writeTrailer(new SubtreeIds(subtrees));
+                file.writeTrailer(ids.flip()::get);
             }
         };
-    }
-
-    /** Writes the row file of a whole shard. */
-    public static void write(OutputStream output, String instanceId, RowFileFormat format, List<Subtree> subtrees)
-            throws IOException {
-        Subtree.streamLeaves(subtrees, createSink(output, instanceId, format, subtrees));
     }
 
     /** Adds any number of the next rows. Rows beyond the last subtree are ignored. */
@@ -121,26 +120,5 @@ public final class RowFileWriter {
                         values, (firstRow + record) * dimension, bytes, offset, count * dimension));
         remainingRowCount -= rowCount;
         return rowCount;
-    }
-
-    /** Supplies the ids of subtrees in index order. */
-    private static final class SubtreeIds implements LongSupplier {
-        private final Iterator<Subtree> subtrees;
-        private Subtree subtree;
-        private int nextRow;
-
-        SubtreeIds(List<Subtree> subtrees) {
-            this.subtrees = subtrees.iterator();
-            subtree = this.subtrees.next();
-        }
-
-        @Override
-        public long getAsLong() {
-            if (nextRow == subtree.root().rowCount()) {
-                subtree = subtrees.next();
-                nextRow = 0;
-            }
-            return subtree.rows().getIds()[subtree.rowOrder()[nextRow++]];
-        }
     }
 }

@@ -3,7 +3,6 @@ package org.gngtree.core.search;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.cells.BoxFilter;
-import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.shard.ShardIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ final class QueryScanState {
     private final QueryShape shape;
     private final CandidateSet candidates;
     private final VisitPlanner planner;
-    private final @Nullable CodeProbe[] probes;
+
     private final SearchCounts counts = new SearchCounts();
     private final PruningBudget nodeTests = new PruningBudget();
     private final CellStore cells;
@@ -33,7 +32,6 @@ final class QueryScanState {
         candidates = new CandidateSet(task, maxCandidateCount);
         planner = new VisitPlanner(task);
         boxFilter = shape instanceof QueryShape.Box query ? new BoxFilter(query.box()) : null;
-        probes = new CodeProbe[task.shards().size()];
     }
 
     QueryShape getShape() {
@@ -65,15 +63,6 @@ final class QueryScanState {
 
     boolean filterByCells(int shard, BoxFilter filter) {
         return cells.filterRows(task.shards().get(shard), filter);
-    }
-
-    CodeProbe getProbe(int shard) {
-        CodeProbe probe = probes[shard];
-        if (probe == null) {
-            probe = shape.createProbe(task.shards().get(shard).getBasis());
-            probes[shard] = probe;
-        }
-        return probe;
     }
 
     /** Returns the visits of the next pass, or none if this task has finished scanning or waits for measurements. */

@@ -20,9 +20,12 @@ import org.gngtree.core.filter.QueryCells;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.shard.ColumnEncoder;
+import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.core.shard.IndexSegment;
 import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Hyperbox;
@@ -61,16 +64,21 @@ final class SearchWarmUp {
         List<Subtree> subtrees = List.of(createSubtree(true), createSubtree(true), createSubtree(false));
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try {
+            ShardContent content = ShardContent.create(IndexFormat.RELOCATABLE, subtrees, ColumnEncoder.NONE);
+            ByteArrayOutputStream cells = new ByteArrayOutputStream();
             for (int index = 0; index < WRITE_COUNT; index++) {
                 file.reset();
-                IndexWriter.write(file, INSTANCE_ID, subtrees);
+                cells.reset();
+                IndexWriter.write(
+                        file,
+                        INSTANCE_ID,
+                        content,
+                        CellFileWriter.createSink(cells, INSTANCE_ID, content.computeShape()));
             }
             List<ShardIndex> shards = List.of(ShardIndex.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID));
             ShardSummary summary = shards.getFirst().getSummary();
             List<Optional<CellFile>> cellFiles = new ArrayList<>(List.of(Optional.empty()));
-            file.reset();
-            CellFileWriter.writeFromSubtrees(file, INSTANCE_ID, summary, subtrees);
-            cellFiles.add(Optional.of(CellFile.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID, summary)));
+            cellFiles.add(Optional.of(CellFile.open(new ArrayByteSource(cells.toByteArray()), INSTANCE_ID, summary)));
             file.reset();
             CellFileWriter.writeFromCodes(file, INSTANCE_ID, shards.getFirst());
             cellFiles.add(Optional.of(CellFile.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID, summary)));
@@ -105,10 +113,13 @@ final class SearchWarmUp {
     }
 
     private static double[] measureRows(List<Subtree> subtrees, RowRequest request) {
-        int rowCount = LEAF_COUNT * LEAF_SIZE;
-        return IntStream.of(request.rowIndexes())
-                .mapToDouble(row -> request.query()
-                        .measureRow(subtrees.get(row / rowCount).rows().getValues(), row % rowCount * DIMENSION))
+        return IntStream.range(0, request.ids().length)
+                .mapToDouble(index -> request.query()
+                        .measureRow(
+                                subtrees.get(request.rowIndexes()[index] / (LEAF_COUNT * LEAF_SIZE))
+                                        .rows()
+                                        .getValues(),
+                                (int) request.ids()[index] * DIMENSION))
                 .toArray();
     }
 

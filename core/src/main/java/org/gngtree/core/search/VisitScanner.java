@@ -109,7 +109,7 @@ final class VisitScanner {
     }
 
     CodeProbe getProbe() {
-        return search.getProbe(visit.shard());
+        return shape.createProbe(subtree.getCodebook().getBasis());
     }
 
     void scanExactLeaves(IndexSegment segment) {

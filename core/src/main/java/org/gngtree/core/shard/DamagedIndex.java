@@ -1,7 +1,6 @@
 package org.gngtree.core.shard;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -14,26 +13,48 @@ public final class DamagedIndex {
     private final NavigableMap<Integer, IdColumn> idsByFirstRow = new TreeMap<>();
     private final ShardSummary summary;
 
-    /** @throws CorruptDataException if the damage affects the nodes, the ids, the summary or the size of a frame */
-    public DamagedIndex(ByteSource source, String instanceId) throws IOException {
-        SectionReader reader = SectionReader.openDamaged(source, IndexWriter.createHeader(instanceId));
-        ByteBuffer shape = Buffers.wrap(reader.readFrame());
-        int dimension = shape.getInt();
-        int subtreeCount = shape.getInt();
-        reader.extendSalt(shape.getLong());
+    /** @throws CorruptDataException if the damage affects the nodes, the ids, the summary, the directory or the size of a frame */
+    public DamagedIndex(ByteSource source, String instanceId, IndexFormat format) throws IOException {
+        summary = format == IndexFormat.MONOLITHIC
+                ? readMonolithicFile(source, instanceId)
+                : readRelocatableFile(source, instanceId);
+    }
+
+    private ShardSummary readMonolithicFile(ByteSource source, String instanceId) throws IOException {
+        SectionReader reader = SectionReader.openDamaged(source, IndexFormat.MONOLITHIC.createHeader(instanceId));
+        MonolithicIndex.FirstFrame first = MonolithicIndex.FirstFrame.readFrom(reader);
         reader.skipFrame();
-        for (int row = 0; idsByFirstRow.size() < subtreeCount; ) {
-            IndexNode root = IndexNode.readFrom(Buffers.wrap(reader.readFrame()), dimension, row);
+        for (int row = 0; idsByFirstRow.size() < first.subtreeCount(); ) {
+            IndexNode root = IndexNode.readFrom(Buffers.wrap(reader.readFrame()), first.dimension(), row);
             idsByFirstRow.put(row, new IdColumn(root, reader.readFrame()));
-            // Each segment has two frames, and the ball of the subtree has one.
-            long skippedFrameCount =
-                    2 * SegmentSpan.divideNode(root).streamSegments().count() + 1;
-            for (long index = 0; index < skippedFrameCount; index++) {
-                reader.skipFrame();
-            }
+            skipSegments(reader, root);
+            // The ball of the subtree.
+            reader.skipFrame();
             row = root.getEndRow();
         }
-        summary = ShardSummary.fromBytes(reader.readFrame());
+        return ShardSummary.fromBytes(reader.readFrame());
+    }
+
+    private ShardSummary readRelocatableFile(ByteSource source, String instanceId) throws IOException {
+        IndexDirectory directory = IndexDirectory.readFrom(source, instanceId);
+        int dimension =
+                ShardShape.fromSummaries(directory.summary().decodeSubtrees()).dimension();
+        int row = 0;
+        for (IndexDirectory.Entry entry : directory.entries()) {
+            SectionReader reader = entry.tree().openReader(source);
+            IndexNode root = IndexNode.readFrom(Buffers.wrap(reader.readFrame()), dimension, row);
+            skipSegments(reader, root);
+            idsByFirstRow.put(row, new IdColumn(root, reader.readFrame()));
+            row = root.getEndRow();
+        }
+        return directory.summary();
+    }
+
+    private static void skipSegments(SectionReader reader, IndexNode root) throws IOException {
+        long frameCount = 2 * SegmentSpan.divideNode(root).streamSegments().count();
+        for (long index = 0; index < frameCount; index++) {
+            reader.skipFrame();
+        }
     }
 
     public ShardSummary getSummary() {

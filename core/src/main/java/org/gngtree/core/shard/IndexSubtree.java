@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeFile;
+import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.BoxGrid;
 import org.gngtree.core.filter.Region;
@@ -18,6 +18,8 @@ public final class IndexSubtree {
     /** The heap size of a node's objects without the contents of their arrays. */
     static final int NODE_OVERHEAD_BYTES = 160;
 
+    private final Codebook codebook;
+    private final IndexDirectory.@Nullable Entry entry;
     private final IndexNode root;
     private final Region region;
     private final BoxGrid grid;
@@ -28,22 +30,45 @@ public final class IndexSubtree {
     private final List<IndexSegment> segments = new ArrayList<>();
     private final long nodeAndIdBytes;
 
-    /** Reads the frames that {@link IndexSubtreeWriter} wrote. */
-    IndexSubtree(SectionReader reader, CodeBasis basis, int dimension, int firstRow) throws IOException {
+    /** Reads the frames that {@link IndexSubtreeWriter} wrote. {@code entry} is null in {@link IndexFormat#MONOLITHIC}. */
+    IndexSubtree(SectionReader reader, Codebook codebook, int firstRow, IndexDirectory.@Nullable Entry entry)
+            throws IOException {
+        this.codebook = codebook;
+        this.entry = entry;
+        int dimension = codebook.getBasis().getDimension();
         byte[] nodeBytes = reader.readFrame();
         root = IndexNode.readFrom(Buffers.wrap(nodeBytes), dimension, firstRow);
-        ids = new IdColumn(root, reader.readFrame());
+        byte[] leadingIdBytes = entry == null ? reader.readFrame() : null;
         span = SegmentSpan.divideNode(root);
         grid = new BoxGrid(root.box());
         planeTree = PlaneTree.createTree(root);
         segmentStarts = span.streamSegments().mapToInt(SegmentSpan::firstRow).toArray();
         for (SegmentSpan segment : span.streamSegments().toList()) {
-            segments.add(new IndexSegment(reader, basis, segment, grid));
+            segments.add(new IndexSegment(reader, codebook.getBasis(), segment, grid));
         }
+        ids = new IdColumn(root, leadingIdBytes == null ? reader.readFrame() : leadingIdBytes);
         ByteBuffer ball = Buffers.wrap(reader.readFrame());
         region = new Region(root.box(), Buffers.getFloats(ball, dimension), ball.getDouble());
         nodeAndIdBytes =
                 nodeBytes.length + NODE_OVERHEAD_BYTES * root.streamNodes().count() + ids.getBytes().length;
+    }
+
+    public Codebook getCodebook() {
+        return codebook;
+    }
+
+    /** Returns the row index after each segment, counted from the subtree's first row. */
+    public int[] getSegmentEnds() {
+        return span.computeSegmentEnds();
+    }
+
+    /** See {@link SubtreeColumns#checksum}. */
+    public long getAttributeChecksum() {
+        return entry == null ? 0 : entry.attributeChecksum();
+    }
+
+    List<IndexDirectory.Column> getColumns() {
+        return entry == null ? List.of() : entry.columns();
     }
 
     public IndexNode getRoot() {

@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
-import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeSegment;
+import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.codes.SegmentEncoder;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
@@ -22,39 +22,68 @@ import org.gngtree.core.tree.TreeNode;
 final class IndexSubtreeWriter {
     private static final int CENTRE_SAMPLE_ROW_COUNT = 512;
 
+    private final IndexFormat format;
     private final Subtree subtree;
-    private final long[] ids;
-    private final CodeBasis basis;
+    private final IndexNode root;
+    private final SegmentSpan span;
+
+    /** The indexes of the subtree's rows in the order of the index. */
+    private final int[] rowOrder;
+
+    private final Codebook codebook;
     private final RowSink leafSink;
     private final RowBlock leafRows;
     private Region region;
     private long rowChecksum;
 
-    IndexSubtreeWriter(Subtree subtree, CodeBasis basis, RowSink leafSink) {
+    IndexSubtreeWriter(IndexFormat format, Subtree subtree, Codebook codebook, RowSink leafSink) {
+        this.format = format;
         this.subtree = subtree;
-        this.basis = basis;
+        this.codebook = codebook;
         this.leafSink = leafSink;
         leafRows = new RowBlock(subtree.rows().getDimension(), 0);
         region = createRegion(subtree);
-        ids = new long[subtree.root().rowCount()];
-        Arrays.setAll(ids, row -> subtree.rows().getIds()[subtree.rowOrder()[row]]);
+        rowOrder = subtree.rowOrder();
+        root = convertNode(subtree.root());
+        span = SegmentSpan.divideNode(root);
     }
 
     /**
-     * Writes a frame with the {@link IndexNode}s, one with the {@link IdColumn}, two for each segment, and one with the
-     * float32 centre and the float64 radius of a ball that contains the rows.
+     * Writes a frame with the {@link IndexNode}s, two for each segment, one with the {@link IdColumn}, and one with the float32 centre and the
+     * float64 radius of a ball that contains the rows. {@link IndexFormat#MONOLITHIC} has the ids before the segments.
      */
     SubtreeSummary writeFrames(SectionWriter writer) throws IOException {
-        IndexNode root = convertNode(subtree.root());
         writer.writeFrame(root.toBytes());
-        writer.writeFrame(IdColumn.encodeIds(root, ids).getBytes());
-        for (SegmentSpan segment : SegmentSpan.divideNode(root).streamSegments().toList()) {
+        if (format == IndexFormat.MONOLITHIC) {
+            writeIds(writer);
+        }
+        for (SegmentSpan segment : span.streamSegments().toList()) {
             writeSegment(segment, writer);
+        }
+        if (format != IndexFormat.MONOLITHIC) {
+            writeIds(writer);
         }
         writer.writeFrame(encodeBall(region));
         List<TreeNode> leaves = subtree.root().getLeaves();
         int maxLeafSize = leaves.stream().mapToInt(TreeNode::rowCount).max().orElseThrow();
-        return new SubtreeSummary(subtree.root().hash(), root.rowCount(), leaves.size(), maxLeafSize, region);
+        return new SubtreeSummary(
+                subtree.root().hash(),
+                root.rowCount(),
+                leaves.size(),
+                maxLeafSize,
+                region,
+                format == IndexFormat.MONOLITHIC ? 0 : codebook.getHash());
+    }
+
+    /** Encodes the attributes in the row order that {@link #writeFrames} chose. */
+    SubtreeColumns encodeColumns(ColumnEncoder encoder) throws IOException {
+        return encoder.encodeColumns(subtree.rows(), rowOrder, span.computeSegmentEnds());
+    }
+
+    private void writeIds(SectionWriter writer) throws IOException {
+        long[] ids = new long[root.rowCount()];
+        Arrays.setAll(ids, row -> subtree.rows().getId(rowOrder[row]));
+        writer.writeFrame(IdColumn.encodeIds(root, ids).getBytes());
     }
 
     /** Returns the {@link RowChecksum} of the rows that {@link #writeFrames} wrote. */
@@ -87,7 +116,8 @@ final class IndexSubtreeWriter {
         writer.writeFrame(leafBytes.toByteArray());
         SegmentEncoder encoder = codedRows.position() == 0
                 ? null
-                : new SegmentEncoder(basis, subtree.rows(), Arrays.copyOf(codedRows.array(), codedRows.position()));
+                : new SegmentEncoder(
+                        codebook.getBasis(), subtree.rows(), Arrays.copyOf(codedRows.array(), codedRows.position()));
         for (int index = 0; index < leaves.size(); index++) {
             loadLeaf(leaves.get(index));
             if (encoder != null && isCoded[index]) {
@@ -120,8 +150,14 @@ final class IndexSubtreeWriter {
                 node.childIndex(),
                 node.firstRow(),
                 node.rowCount(),
-                children.stream().mapToLong(IndexNode::minId).min().orElse(ids[node.firstRow()]),
-                children.stream().mapToLong(IndexNode::maxId).max().orElse(ids[node.firstRow() + node.rowCount() - 1]),
+                children.stream()
+                        .mapToLong(IndexNode::minId)
+                        .min()
+                        .orElse(subtree.rows().getId(subtree.rowOrder()[node.firstRow()])),
+                children.stream()
+                        .mapToLong(IndexNode::maxId)
+                        .max()
+                        .orElse(subtree.rows().getId(subtree.rowOrder()[node.firstRow() + node.rowCount() - 1])),
                 node.box(),
                 node.splitter(),
                 children);

@@ -3,29 +3,42 @@ package org.gngtree.core.shard;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import org.gngtree.core.codes.CodeBasis;
+import java.util.Map;
 import org.gngtree.core.codes.CodeSegment;
-import org.gngtree.core.data.Buffers;
-import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.data.RowSink;
-import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
+import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
-/** Writes index files. The same subtrees give the same bytes on every machine and at every vector width. */
+/**
+ * Writes an index file one subtree at a time: a header, the parts that the {@link IndexDirectory} lists, and that directory. The same
+ * arguments give the same bytes on every machine and at every vector width. The caller flushes and closes the output. Not thread-safe.
+ */
 public final class IndexWriter {
-    private static final String FORMAT_NAME = "index";
-    private static final int VERSION_INITIAL = 1;
-    private static final int BASIS_SAMPLE_ROW_COUNT = 2048;
+    private static final IndexFormat FORMAT = IndexFormat.RELOCATABLE;
+
+    /** The row order and the ids of a subtree, and the ids of the row file. */
+    private static final int ORDER_BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
 
     /** A segment's codes and their frame, each of at most one byte per value. */
     private static final int ENCODED_BYTES_PER_VALUE = 2;
 
-    private IndexWriter() {}
+    private final SectionWriter writer;
+    private final Map<Long, IndexDirectory.Part> codebookPartsByHash = new HashMap<>();
+    private final List<IndexDirectory.Entry> entries = new ArrayList<>();
+    private final List<SubtreeSummary> summaries = new ArrayList<>();
+    private long rowChecksum;
 
-    /** Returns the memory that {@link #write} takes beside {@code subtrees}: a copy of a leaf or of the basis sample, and one encoded segment. */
+    /** Writes the header of a file of {@link IndexFormat#RELOCATABLE}. */
+    public IndexWriter(OutputStream output, String instanceId) throws IOException {
+        writer = new SectionWriter(output, FORMAT.createHeader(instanceId));
+    }
+
+    /** Returns the memory that {@link #write} takes beside {@code subtrees}: a copy of a leaf or of the basis sample, one encoded segment, and the row order. */
     public static long estimateBufferBytes(List<Subtree> subtrees) {
         int dimension = subtrees.getFirst().rows().getDimension();
         int rowCount =
@@ -35,66 +48,93 @@ public final class IndexWriter {
                 .mapToInt(TreeNode::rowCount)
                 .max()
                 .orElseThrow();
-        long copiedRowCount = Math.max(maxLeafSize, Math.min(rowCount, BASIS_SAMPLE_ROW_COUNT));
+        long copiedRowCount = Math.max(maxLeafSize, Math.min(rowCount, ShardContent.SAMPLE_ROW_COUNT));
         long segmentRowCount = Math.min(rowCount, CodeSegment.MAX_ROW_COUNT);
         return copiedRowCount * (Long.BYTES + (long) dimension * Float.BYTES)
-                + segmentRowCount * dimension * ENCODED_BYTES_PER_VALUE;
+                + segmentRowCount * dimension * ENCODED_BYTES_PER_VALUE
+                + (long) rowCount * ORDER_BYTES_PER_ROW;
     }
 
-    /** Writes only the index file. */
+    /** Writes a whole file without attributes. */
     public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)
             throws IOException {
-        return write(output, instanceId, subtrees, _ -> {});
+        return write(output, instanceId, ShardContent.create(FORMAT, subtrees, ColumnEncoder.NONE), _ -> {});
+    }
+
+    /** Writes a whole file in the format of {@code content}. See {@link #addSubtree}. */
+    public static ShardSummary write(OutputStream output, String instanceId, ShardContent content, RowSink rowSink)
+            throws IOException {
+        if (content.format() == IndexFormat.MONOLITHIC) {
+            return MonolithicIndex.writeFile(output, instanceId, content, rowSink);
+        }
+        IndexWriter file = new IndexWriter(output, instanceId);
+        for (int index = 0; index < content.subtrees().size(); index++) {
+            file.addSubtree(
+                    content.subtrees().get(index), content.codebooks().get(index), content.columnEncoder(), rowSink);
+        }
+        return file.finishFile();
     }
 
     /**
-     * Writes the index of at least one subtree. Does not flush or close {@code output}.
+     * Writes the next subtree, and keeps no reference to its rows.
      *
-     * <p>The first frame has int32 dimension, int32 subtree count and an int64 hash of the subtrees, which salts the later
-     * checksums, so that parts of two valid files do not form a third. A frame with the {@link CodeBasis}, the frames of each subtree and a frame with the
-     * returned summary follow.
-     *
-     * @param leafSink receives the rows of each leaf, in order, while they are in the processor's cache; a leaf that exceeds a segment
-     *     arrives in parts
+     * @param rowSink receives the rows in the order of the index while they are in the processor's cache: one leaf per call, or a part of a
+     *     leaf that exceeds a segment
      */
-    public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees, RowSink leafSink)
+    public void addSubtree(Subtree subtree, Codebook codebook, ColumnEncoder columnEncoder, RowSink rowSink)
             throws IOException {
-        SectionWriter writer = new SectionWriter(output, createHeader(instanceId));
-        long contentKey = ShardShape.fromSubtrees(subtrees).computeContentKey(0);
-        writer.writeFrame(Buffers.allocate(2 * Integer.BYTES + Long.BYTES)
-                .putInt(subtrees.getFirst().rows().getDimension())
-                .putInt(subtrees.size())
-                .putLong(contentKey)
-                .array());
-        writer.extendSalt(contentKey);
-        CodeBasis basis = CodeBasis.trainBasis(sampleRows(subtrees));
-        writer.writeFrame(basis.toBytes());
-        List<SubtreeSummary> summaries = new ArrayList<>();
-        long rowChecksum = 0;
-        for (Subtree subtree : subtrees) {
-            IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(subtree, basis, leafSink);
-            summaries.add(subtreeWriter.writeFrames(writer));
-            rowChecksum += subtreeWriter.getRowChecksum();
+        IndexDirectory.Part codebookPart = codebookPartsByHash.get(codebook.getHash());
+        if (codebookPart == null) {
+            codebookPart = writePart(codebook.getHash(), () -> writer.writeFrame(codebook.toBytes()));
+            codebookPartsByHash.put(codebook.getHash(), codebookPart);
         }
-        ShardSummary summary = ShardSummary.create(summaries, rowChecksum);
-        writer.writeFrame(summary.toBytes());
+        long key = new ShardShape.Section(
+                        subtree.root().hash(),
+                        codebook.getHash(),
+                        subtree.root().rowCount())
+                .contentKey();
+        IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(FORMAT, subtree, codebook, rowSink);
+        IndexDirectory.Part treePart = writePart(key, () -> summaries.add(subtreeWriter.writeFrames(writer)));
+        rowChecksum += subtreeWriter.getRowChecksum();
+        SubtreeColumns attributes = subtreeWriter.encodeColumns(columnEncoder);
+        List<IndexDirectory.Column> columns = new ArrayList<>();
+        for (ColumnFrames frames : attributes.columns()) {
+            columns.add(writeColumn(Hashes.combine(key, attributes.checksum()), frames));
+        }
+        entries.add(new IndexDirectory.Entry(codebookPart, treePart, attributes.checksum(), columns));
+    }
+
+    /** Writes the directory of at least one subtree. */
+    public ShardSummary finishFile() throws IOException {
+        long attributeChecksum = entries.stream()
+                .mapToLong(IndexDirectory.Entry::attributeChecksum)
+                .sum();
+        ShardSummary summary = ShardSummary.create(FORMAT, summaries, rowChecksum, attributeChecksum);
+        new IndexDirectory(summary, entries).writeTo(writer);
         return summary;
     }
 
-    /** Samples each subtree in proportion to its rows. */
-    private static RowBlock sampleRows(List<Subtree> subtrees) {
-        int rowCount =
-                subtrees.stream().mapToInt(subtree -> subtree.root().rowCount()).sum();
-        int stride = Math.ceilDiv(rowCount, BASIS_SAMPLE_ROW_COUNT);
-        RowBlock sample = new RowBlock(subtrees.getFirst().rows().getDimension(), rowCount / stride + subtrees.size());
-        for (Subtree subtree : subtrees) {
-            sample.addRows(subtree.sampleRows(
-                    subtree.root(), Math.ceilDiv(subtree.root().rowCount(), stride)));
-        }
-        return sample;
+    private IndexDirectory.Column writeColumn(long attributeKey, ColumnFrames frames) throws IOException {
+        IndexDirectory.Part part =
+                writePart(Hashes.combine(attributeKey, frames.name().hashCode()), () -> {
+                    writer.writeFrame(frames.header());
+                    for (byte[] segment : frames.segments()) {
+                        writer.writeFrame(segment);
+                    }
+                });
+        return new IndexDirectory.Column(frames.name(), frames.type(), part);
     }
 
-    static FileHeader createHeader(String instanceId) {
-        return new FileHeader(FORMAT_NAME, VERSION_INITIAL, instanceId);
+    private IndexDirectory.Part writePart(long key, FrameWriter frames) throws IOException {
+        long position = writer.getPosition();
+        writer.startPart(key);
+        frames.writeFrames();
+        writer.endPart();
+        return new IndexDirectory.Part(key, position, writer.getPosition() - position);
+    }
+
+    @FunctionalInterface
+    private interface FrameWriter {
+        void writeFrames() throws IOException;
     }
 }

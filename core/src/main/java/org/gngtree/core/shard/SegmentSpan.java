@@ -64,6 +64,11 @@ public record SegmentSpan(List<IndexNode> nodes, int firstRow, int endRow, List<
         return isSegment() ? Stream.of(this) : parts.stream().flatMap(SegmentSpan::streamSegments);
     }
 
+    /** Returns the row index after each segment, counted from the start of this span. */
+    int[] computeSegmentEnds() {
+        return streamSegments().mapToInt(segment -> segment.endRow - firstRow).toArray();
+    }
+
     /** Returns the leaves of this segment in row order. A large leaf is cut to the segment's rows. */
     List<IndexNode> listLeaves() {
         return nodes.stream()

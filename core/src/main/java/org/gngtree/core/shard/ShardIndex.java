@@ -1,36 +1,38 @@
 package org.gngtree.core.shard;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeFile;
-import org.gngtree.core.data.Buffers;
+import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.ReadAheadSource;
-import org.gngtree.core.io.SectionReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verified content of an index file, held on the heap. A row index counts the shard's rows in subtree order, then in
- * leaf order, with ids ascending within a leaf. Thread-safe.
+ * leaf order. Attributes are read on demand. Thread-safe.
  */
 public final class ShardIndex {
     private final int dimension;
-    private final CodeBasis basis;
+    private final Map<String, ShardColumn> loadedColumns = new ConcurrentHashMap<>();
     private final List<IndexSubtree> subtrees;
     private final int[] subtreeStarts;
     private final ShardSummary summary;
     private volatile long memoryBytes;
     private volatile boolean isPagedOut;
 
-    private ShardIndex(int dimension, CodeBasis basis, List<IndexSubtree> subtrees, ShardSummary summary) {
-        this.dimension = dimension;
+    ShardIndex(List<IndexSubtree> subtrees, ShardSummary summary) {
+        dimension = subtrees.getFirst().getCodebook().getBasis().getDimension();
         this.subtrees = List.copyOf(subtrees);
-        this.basis = basis;
+
         this.summary = summary;
         subtreeStarts = subtrees.stream()
                 .mapToInt(subtree -> subtree.getRoot().firstRow())
@@ -39,36 +41,47 @@ public final class ShardIndex {
     }
 
     private long sumMemoryBytes() {
-        return basis.getMemoryBytes()
+        return subtrees.stream()
+                        .map(IndexSubtree::getCodebook)
+                        .distinct()
+                        .mapToLong(Codebook::getMemoryBytes)
+                        .sum()
+                + loadedColumns.values().stream()
+                        .mapToLong(ShardColumn::getMemoryBytes)
+                        .sum()
                 + subtrees.stream().mapToLong(IndexSubtree::getMemoryBytes).sum();
     }
 
     /**
-     * Reads a whole file of {@link IndexWriter}. The caller closes {@code source}, which the result does not use.
+     * Reads a file of {@link IndexWriter}, except for its attributes. The caller closes {@code source}, which the result does not use.
      *
-     * @throws CorruptDataException if any byte of the file is damaged
+     * @throws CorruptDataException if any other byte of the file is damaged
      */
     public static ShardIndex open(ByteSource source, String instanceId) throws IOException {
         try (ByteSource buffered = new ReadAheadSource(source)) {
-            return readFrames(new SectionReader(buffered, IndexWriter.createHeader(instanceId)));
+            return IndexFormat.readFormat(buffered) == IndexFormat.MONOLITHIC
+                    ? MonolithicIndex.readFile(buffered, instanceId)
+                    : readParts(buffered, instanceId);
         }
     }
 
-    private static ShardIndex readFrames(SectionReader reader) throws IOException {
-        ByteBuffer shape = Buffers.wrap(reader.readFrame());
-        int dimension = shape.getInt();
-        int subtreeCount = shape.getInt();
-        reader.extendSalt(shape.getLong());
-        CodeBasis basis = CodeBasis.fromBytes(reader.readFrame());
+    private static ShardIndex readParts(ByteSource source, String instanceId) throws IOException {
+        IndexFormat.RELOCATABLE.createHeader(instanceId).checkFile(source);
+        IndexDirectory directory = IndexDirectory.readFrom(source, instanceId);
+        Map<IndexDirectory.Part, Codebook> codebooks = new HashMap<>();
         List<IndexSubtree> subtrees = new ArrayList<>();
-        for (int row = 0;
-                subtrees.size() < subtreeCount;
-                row = subtrees.getLast().getRoot().getEndRow()) {
-            subtrees.add(new IndexSubtree(reader, basis, dimension, row));
+        int firstRow = 0;
+        for (IndexDirectory.Entry entry : directory.entries()) {
+            Codebook codebook = codebooks.get(entry.codebook());
+            if (codebook == null) {
+                codebook =
+                        Codebook.fromBytes(entry.codebook().openReader(source).readFrame());
+                codebooks.put(entry.codebook(), codebook);
+            }
+            subtrees.add(new IndexSubtree(entry.tree().openReader(source), codebook, firstRow, entry));
+            firstRow = subtrees.getLast().getRoot().getEndRow();
         }
-        ShardSummary summary = ShardSummary.fromBytes(reader.readFrame());
-        reader.checkEndOfFile();
-        return new ShardIndex(dimension, basis, subtrees, summary);
+        return new ShardIndex(subtrees, directory.summary());
     }
 
     /**
@@ -85,8 +98,53 @@ public final class ShardIndex {
         return dimension;
     }
 
-    public CodeBasis getBasis() {
-        return basis;
+    public IndexFormat getFormat() {
+        return summary.getFormat();
+    }
+
+    /** Returns whether the codes of some subtree are along other axes than the input's. */
+    public boolean hasRotatedCodes() {
+        return subtrees.stream()
+                .anyMatch(subtree -> !subtree.getCodebook().getBasis().isPermutation());
+    }
+
+    /** Returns the attributes that any subtree stores, in the order of their first occurrence. */
+    public List<String> listColumnNames() {
+        return subtrees.stream()
+                .flatMap(subtree -> subtree.getColumns().stream())
+                .map(IndexDirectory.Column::name)
+                .distinct()
+                .toList();
+    }
+
+    /** Reads an attribute from the {@code file} of this index. An unknown {@code name} is null in all rows. */
+    public ShardColumn readColumn(String name, ByteSource file) throws IOException {
+        Map<Integer, ColumnFrames> framesBySubtree = new HashMap<>();
+        for (int index = 0; index < subtrees.size(); index++) {
+            for (IndexDirectory.Column column : subtrees.get(index).getColumns()) {
+                if (column.name().equals(name)) {
+                    framesBySubtree.put(index, column.readFrames(file));
+                }
+            }
+        }
+        return new ShardColumn(framesBySubtree);
+    }
+
+    /** Like {@link #readColumn}, but keeps the result, which then counts in {@link #getMemoryBytes}. */
+    public ShardColumn loadColumn(String name, ByteSource file) throws IOException {
+        ShardColumn loaded = findLoadedColumn(name);
+        return loaded == null ? insertColumn(name, readColumn(name, file)) : loaded;
+    }
+
+    /** Returns the result of an earlier {@link #loadColumn}, unless {@link #pageOutCodes} has freed it. */
+    public @Nullable ShardColumn findLoadedColumn(String name) {
+        return loadedColumns.get(name);
+    }
+
+    private synchronized ShardColumn insertColumn(String name, ShardColumn column) {
+        ShardColumn loaded = loadedColumns.computeIfAbsent(name, _ -> column);
+        memoryBytes = sumMemoryBytes();
+        return loaded;
     }
 
     public int getRowCount() {
@@ -108,7 +166,7 @@ public final class ShardIndex {
     }
 
     /**
-     * Frees the codes, which normally take 6/7 of the memory, and returns the freed bytes. Searches then read and verify the pages that they need.
+     * Frees the codes, which normally take 6/7 of the memory, and the loaded attributes, and returns the freed bytes. Searches then read and verify the pages that they need.
      *
      * @param file the file that this index was read from
      */
@@ -116,6 +174,7 @@ public final class ShardIndex {
         long previousBytes = memoryBytes;
         if (!isPagedOut) {
             isPagedOut = true;
+            loadedColumns.clear();
             subtrees.forEach(subtree -> subtree.pageOutCodes(file));
             memoryBytes = sumMemoryBytes();
         }

@@ -3,24 +3,15 @@ package org.gngtree.core.shard;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.kernel.Hashes;
-import org.gngtree.core.tree.Subtree;
 
 /** What determines the layout and the checksum salts of a shard's files. Unlike a summary, it is known before the index is written. */
 public record ShardShape(int dimension, List<Section> sections) {
-    public static ShardShape fromSubtrees(List<Subtree> subtrees) {
-        return new ShardShape(
-                subtrees.getFirst().rows().getDimension(),
-                subtrees.stream()
-                        .map(subtree -> new Section(
-                                subtree.root().hash(), subtree.root().rowCount()))
-                        .toList());
-    }
 
     public static ShardShape fromSummaries(List<SubtreeSummary> subtrees) {
         return new ShardShape(
                 subtrees.getFirst().region().box().lower().length,
                 subtrees.stream()
-                        .map(subtree -> new Section(subtree.hash(), subtree.rowCount()))
+                        .map(subtree -> new Section(subtree.hash(), subtree.codebookHash(), subtree.rowCount()))
                         .toList());
     }
 
@@ -33,10 +24,10 @@ public record ShardShape(int dimension, List<Section> sections) {
         return sections.stream().mapToLong(Section::contentKey).reduce(seed, Hashes::combine);
     }
 
-    /** One subtree. {@code contentKey} is the first eight bytes of its hash. */
+    /** One subtree. {@code contentKey} covers its hash, and the codebook, on which the order of its rows depends. */
     public record Section(long contentKey, int rowCount) {
-        private Section(byte[] hash, int rowCount) {
-            this(Buffers.wrap(hash).getLong(), rowCount);
+        Section(byte[] hash, long codebookHash, int rowCount) {
+            this(Buffers.wrap(hash).getLong() ^ codebookHash, rowCount);
         }
     }
 }

@@ -9,30 +9,39 @@ import org.gngtree.core.tree.Hyperbox;
 import org.gngtree.core.tree.TreeHash;
 import org.jspecify.annotations.Nullable;
 
-/** What the manifest records of one shard. It stays in its serialized form, which takes 244 bytes per subtree at dimension 64. */
+/** What the manifest records of one shard. It stays in its serialized form, which takes 252 bytes per subtree at dimension 64. */
 public final class ShardSummary {
     private static final int VERSION_INITIAL = 1;
+
+    /** For {@link IndexFormat#RELOCATABLE}. Adds the attribute checksum and the codebook hashes. */
+    private static final int VERSION_WITH_CODEBOOKS = 2;
+
     private static final int SUBTREE_SCALAR_SIZE = TreeHash.SIZE_BYTES + 3 * Integer.BYTES;
 
     private final byte[] bytes;
     private final long rowCount;
     private final long rowChecksum;
+    private final long attributeChecksum;
     private final int subtreeOffset;
 
     private ShardSummary(byte[] bytes) {
-        ByteBuffer buffer = Buffers.wrapVersioned(bytes, "shard summary", VERSION_INITIAL);
+        ByteBuffer buffer = Buffers.wrapVersioned(
+                bytes, "shard summary", bytes[0] == VERSION_INITIAL ? VERSION_INITIAL : VERSION_WITH_CODEBOOKS);
         this.bytes = bytes;
         this.rowCount = buffer.getLong();
         this.rowChecksum = buffer.getLong();
+        this.attributeChecksum = bytes[0] == VERSION_INITIAL ? 0 : buffer.getLong();
         this.subtreeOffset = buffer.position();
     }
 
     /**
      * Layout: uint8 version, int64 row count, int64 row checksum, int32 dimension, int32 subtree count, the float32 lower
      * and upper bounds of the shard. For each subtree: its hash, int32 row count, leaf count and maximum leaf size, and its
-     * region on the {@link RegionGrid} of the shard's bounds.
+     * region on the {@link RegionGrid} of the shard's bounds. Version 2 has an int64 after the row checksum and after each region.
      */
-    static ShardSummary create(List<SubtreeSummary> subtrees, long rowChecksum) {
+    static ShardSummary create(
+            IndexFormat format, List<SubtreeSummary> subtrees, long rowChecksum, long attributeChecksum) {
+        boolean isInitial = format == IndexFormat.MONOLITHIC;
         Hyperbox extent = subtrees.stream()
                 .map(subtree -> subtree.region().box())
                 .reduce(Hyperbox::merge)
@@ -42,22 +51,31 @@ public final class ShardSummary {
         int size = 2 * Long.BYTES
                 + 2 * Integer.BYTES
                 + 2 * dimension * Float.BYTES
-                + subtrees.size() * (SUBTREE_SCALAR_SIZE + grid.getRegionSize());
-        return new ShardSummary(Buffers.encodeVersioned(VERSION_INITIAL, size, buffer -> {
-            buffer.putLong(subtrees.stream().mapToLong(SubtreeSummary::rowCount).sum())
-                    .putLong(rowChecksum)
-                    .putInt(dimension)
-                    .putInt(subtrees.size());
-            Buffers.putFloats(buffer, extent.lower());
-            Buffers.putFloats(buffer, extent.upper());
-            for (SubtreeSummary subtree : subtrees) {
-                buffer.put(subtree.hash())
-                        .putInt(subtree.rowCount())
-                        .putInt(subtree.leafCount())
-                        .putInt(subtree.maxLeafSize());
-                grid.writeRegion(subtree.region(), buffer);
-            }
-        }));
+                + subtrees.size() * (SUBTREE_SCALAR_SIZE + grid.getRegionSize())
+                + (isInitial ? 0 : (1 + subtrees.size()) * Long.BYTES);
+        return new ShardSummary(Buffers.encodeVersioned(
+                isInitial ? VERSION_INITIAL : VERSION_WITH_CODEBOOKS, size, buffer -> {
+                    buffer.putLong(subtrees.stream()
+                                    .mapToLong(SubtreeSummary::rowCount)
+                                    .sum())
+                            .putLong(rowChecksum);
+                    if (!isInitial) {
+                        buffer.putLong(attributeChecksum);
+                    }
+                    buffer.putInt(dimension).putInt(subtrees.size());
+                    Buffers.putFloats(buffer, extent.lower());
+                    Buffers.putFloats(buffer, extent.upper());
+                    for (SubtreeSummary subtree : subtrees) {
+                        buffer.put(subtree.hash())
+                                .putInt(subtree.rowCount())
+                                .putInt(subtree.leafCount())
+                                .putInt(subtree.maxLeafSize());
+                        grid.writeRegion(subtree.region(), buffer);
+                        if (!isInitial) {
+                            buffer.putLong(subtree.codebookHash());
+                        }
+                    }
+                }));
     }
 
     public long getRowCount() {
@@ -67,6 +85,16 @@ public final class ShardSummary {
     /** See {@link RowChecksum}. */
     public long getRowChecksum() {
         return rowChecksum;
+    }
+
+    /** Returns the wrapping sum of each {@link SubtreeColumns#checksum}, or 0 if the format has no columns. */
+    public long getAttributeChecksum() {
+        return attributeChecksum;
+    }
+
+    /** Returns the format of the shard's index file. */
+    public IndexFormat getFormat() {
+        return bytes[0] == VERSION_INITIAL ? IndexFormat.MONOLITHIC : IndexFormat.RELOCATABLE;
     }
 
     /** Decodes the subtrees' summaries, in the order of the shard's tree node ids. Their regions are rounded outward. */
@@ -81,14 +109,21 @@ public final class ShardSummary {
             byte[] hash = new byte[TreeHash.SIZE_BYTES];
             buffer.get(hash);
             subtrees.add(new SubtreeSummary(
-                    hash, buffer.getInt(), buffer.getInt(), buffer.getInt(), grid.readRegion(buffer)));
+                    hash,
+                    buffer.getInt(),
+                    buffer.getInt(),
+                    buffer.getInt(),
+                    grid.readRegion(buffer),
+                    getFormat() == IndexFormat.MONOLITHIC ? 0 : buffer.getLong()));
         }
         return subtrees;
     }
 
-    /** Returns whether both summaries describe the same rows and trees. Their regions may differ. */
+    /** Returns whether both summaries describe the same rows, attributes, trees and row order. Their regions may differ. */
     public boolean hasSameSubtrees(ShardSummary other) {
         return rowChecksum == other.rowChecksum
+                && attributeChecksum == other.attributeChecksum
+                && ShardShape.fromSummaries(decodeSubtrees()).equals(ShardShape.fromSummaries(other.decodeSubtrees()))
                 && hasSubtreeHashes(other.decodeSubtrees().stream()
                         .map(SubtreeSummary::hash)
                         .toList());

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,17 +46,35 @@ public final class ShardVerifier {
             }
         };
         try {
-            List<Subtree> subtrees =
-                    verifySubtrees(manifest, shardIndex, ShardIndex.open(source, instanceId), rows, reporter);
+            ShardIndex shard = ShardIndex.open(source, instanceId);
+            List<Subtree> subtrees = verifySubtrees(manifest, shardIndex, shard, rows, reporter);
             if (!subtrees.isEmpty()) {
                 OutputStream output = new BufferedOutputStream(new ComparingStream(source), READ_SIZE);
-                IndexWriter.write(output, instanceId, subtrees);
+                IndexWriter.write(output, instanceId, restoreContent(shard, subtrees, source), _ -> {});
                 output.flush();
             }
         } catch (CorruptDataException exception) {
             reporter.accept(String.valueOf(exception.getMessage()));
         }
         return List.copyOf(problems);
+    }
+
+    /** Takes the codebooks and the attributes from the file, because the rows do not determine them. */
+    private static ShardContent restoreContent(ShardIndex shard, List<Subtree> subtrees, ByteSource source) {
+        Iterator<IndexSubtree> storedSubtrees = shard.getSubtrees().iterator();
+        ColumnEncoder storedColumns = (_, _, _) -> {
+            IndexSubtree subtree = storedSubtrees.next();
+            List<ColumnFrames> columns = new ArrayList<>();
+            for (IndexDirectory.Column column : subtree.getColumns()) {
+                columns.add(column.readFrames(source));
+            }
+            return new SubtreeColumns(columns, subtree.getAttributeChecksum());
+        };
+        return new ShardContent(
+                shard.getFormat(),
+                subtrees,
+                shard.getSubtrees().stream().map(IndexSubtree::getCodebook).toList(),
+                storedColumns);
     }
 
     /** Returns the subtrees as recomputed from the rows, or none if the file does not have the shape of the shard. */

@@ -7,5 +7,7 @@ import org.gngtree.core.filter.Region;
  *
  * @param hash see {@link TreeHash}
  * @param region contains all rows of the subtree
+ * @param codebookHash 0 in {@link IndexFormat#MONOLITHIC}
  */
-public record SubtreeSummary(byte[] hash, int rowCount, int leafCount, int maxLeafSize, Region region) {}
+public record SubtreeSummary(
+        byte[] hash, int rowCount, int leafCount, int maxLeafSize, Region region, long codebookHash) {}

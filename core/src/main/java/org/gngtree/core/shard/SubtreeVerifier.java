@@ -3,6 +3,7 @@ package org.gngtree.core.shard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,10 @@ final class SubtreeVerifier {
     private final RowBlock rows;
     private final Consumer<String> reporter;
     private final RowBlock leafRows;
+
+    /** The indexes of {@link #rows} with ascending ids in each leaf that has been checked. */
+    private final int[] rowOrder;
+
     private final Deque<Assignment> assignments = new ArrayDeque<>();
     private final Deque<Bounds> enclosingBounds = new ArrayDeque<>();
 
@@ -38,6 +43,7 @@ final class SubtreeVerifier {
         this.subtree = subtree;
         this.rows = rows;
         this.reporter = reporter;
+        this.rowOrder = new int[rows.getRowCount()];
         this.leafRows = new RowBlock(upperTree.getDimension(), 0);
     }
 
@@ -64,7 +70,7 @@ final class SubtreeVerifier {
                 "the maximum leaf size",
                 leaves.stream().mapToInt(TreeNode::rowCount).max().orElseThrow(),
                 expected.maxLeafSize());
-        return new Subtree(root, rows);
+        return new Subtree(root, rows, rowOrder);
     }
 
     private TreeNode verifyNode(IndexNode node, String path) throws CorruptDataException {
@@ -104,10 +110,16 @@ final class SubtreeVerifier {
         }
         int firstRow = leaf.firstRow() - subtree.getRoot().firstRow();
         leafRows.clear();
-        leafRows.copyRows(rows, firstRow, leafRows.reserveRows(rowCount), rowCount);
+        int[] sortedRows = IntStream.range(firstRow, firstRow + rowCount)
+                .boxed()
+                .sorted(Comparator.comparingLong(rows::getId))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        System.arraycopy(sortedRows, 0, rowOrder, firstRow, rowCount);
+        leafRows.addRows(rows, sortedRows, 0, rowCount);
         long[] ids = leafRows.getIds();
         if (IntStream.range(1, rowCount).anyMatch(row -> ids[row] <= ids[row - 1])) {
-            reporter.accept("the ids of leaf " + path + " do not ascend");
+            reporter.accept("leaf " + path + " has a repeated id");
         }
         TreeNode recomputed = TreeNode.createLeaf(leaf.childIndex(), rows, firstRow, rowCount);
         enclosingBounds.forEach(bounds -> checkBounds(bounds, recomputed.box(), path));

@@ -1,9 +1,6 @@
 package org.gngtree.core.tree;
 
-import java.io.IOException;
-import java.util.List;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.data.RowSink;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.kernel.Kernels;
 
@@ -17,16 +14,6 @@ public record Subtree(TreeNode root, RowBlock rows, int[] rowOrder) {
     /** Creates a subtree whose {@code rows} are in leaf order. */
     public Subtree(TreeNode root, RowBlock rows) {
         this(root, rows, RowGroups.createRange(0, rows.getRowCount()));
-    }
-
-    /** Passes the rows of each leaf of {@code subtrees} to {@code sink}, in leaf order. */
-    public static void streamLeaves(List<Subtree> subtrees, RowSink sink) throws IOException {
-        RowBlock leafRows = new RowBlock(subtrees.getFirst().rows.getDimension(), 0);
-        for (Subtree subtree : subtrees) {
-            for (TreeNode leaf : subtree.root.getLeaves()) {
-                sink.addRows(subtree.copyRows(leaf, leafRows));
-            }
-        }
     }
 
     /** Replaces the contents of {@code destination} with the rows of {@code node} in leaf order, and returns it. */

@@ -30,7 +30,7 @@ class CodeFormatTest {
 
     @Test
     void errorsAreRoundedUp() {
-        CodeSegment segment = new CodeSegment(BASIS, SEGMENT.normalization, 1);
+        CodeSegment segment = new CodeSegment(SEGMENT.codebook, 1);
         for (float error = 0x1p-20f; error < 100; error *= 1.01f) {
             segment.setError(0, error);
             assertThat(segment.getError(0)).isGreaterThan(error);

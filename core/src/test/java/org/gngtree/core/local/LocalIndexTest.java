@@ -103,7 +103,8 @@ class LocalIndexTest {
         TestIndex index = TestIndex.build(rows, 32, 300);
         Files.write(LocalIndex.getManifestPath(directory), index.manifest().toBytes());
         for (int shard = 0; shard < index.subtrees().size(); shard++) {
-            new LocalShard(directory, shard).writeFiles(index.subtrees().get(shard));
+            new LocalShard(directory, shard)
+                    .writeFiles(TestIndex.createContent(index.subtrees().get(shard)));
         }
         return rows;
     }

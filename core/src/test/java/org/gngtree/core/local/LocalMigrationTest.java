@@ -19,7 +19,10 @@ import org.gngtree.core.migration.ReleasedIndexes;
 import org.gngtree.core.search.IndependentScan;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.QueryGenerator;
+import org.gngtree.core.shard.ColumnEncoder;
+import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.tree.Subtree;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,7 +112,8 @@ class LocalMigrationTest {
                 Map.of("manifest", ReleasedIndexes.readFiles(kind).get("manifest")));
         List<List<Subtree>> subtrees = ReleasedIndexes.buildIndex(kind).subtrees();
         for (int shard = 0; shard < subtrees.size(); shard++) {
-            new LocalShard(output, shard).writeFiles(subtrees.get(shard));
+            new LocalShard(output, shard)
+                    .writeFiles(ShardContent.create(IndexFormat.MONOLITHIC, subtrees.get(shard), ColumnEncoder.NONE));
         }
         return ReleasedIndexes.readDirectory(output);
     }

@@ -11,7 +11,10 @@ import java.util.stream.LongStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.ArrayByteSource;
-import org.gngtree.core.shard.ShardShape;
+import org.gngtree.core.shard.ColumnEncoder;
+import org.gngtree.core.shard.IndexFormat;
+import org.gngtree.core.shard.ShardContent;
+import org.gngtree.core.shard.TestIndex;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 import org.junit.jupiter.api.Test;
@@ -32,7 +35,7 @@ class RowFileIdsTest {
         RowFileIds ids = new RowFileIds(new ArrayByteSource(writeFile(expectedIds)), INSTANCE_ID);
         assertThat(readAllIds(ids)).isEqualTo(expectedIds);
         assertThat(ids.hasUnknownIds()).isFalse();
-        assertThat(ids.getShape()).isEqualTo(ShardShape.fromSubtrees(createSubtrees(expectedIds)));
+        assertThat(ids.getShape()).isEqualTo(createContent(expectedIds).computeShape());
     }
 
     /** A block has 512 ids of two bytes. */
@@ -50,13 +53,19 @@ class RowFileIdsTest {
         }
     }
 
+    /** This format keeps the rows of a leaf in id order. */
+    private static ShardContent createContent(long[] ids) {
+        return ShardContent.create(IndexFormat.MONOLITHIC, createSubtrees(ids), ColumnEncoder.NONE);
+    }
+
     private static long[] readAllIds(RowFileIds ids) {
         return IntStream.range(0, ROW_COUNT).mapToLong(ids::readId).toArray();
     }
 
     private static byte[] writeFile(long[] ids) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        RowFileWriter.write(output, INSTANCE_ID, RowFileFormat.WITH_IDS, createSubtrees(ids));
+        ShardContent content = createContent(ids);
+        TestIndex.streamRows(content, RowFileWriter.createSink(output, INSTANCE_ID, RowFileFormat.WITH_IDS, content));
         return output.toByteArray();
     }
 

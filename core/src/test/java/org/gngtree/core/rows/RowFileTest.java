@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,10 +15,13 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.BlockLayout;
-import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.ColumnEncoder;
+import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.shard.TestIndex;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 import org.junit.jupiter.api.Test;
@@ -131,12 +133,11 @@ class RowFileTest {
             allRows.addRows(rows);
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        RowFileWriter.write(output, INSTANCE_ID, format, subtrees);
-        return new TestShard(
-                format,
-                IndexWriter.write(OutputStream.nullOutputStream(), "index", subtrees),
-                allRows,
-                output.toByteArray());
+        // This format keeps the rows of a leaf in id order.
+        ShardContent content = ShardContent.create(IndexFormat.MONOLITHIC, subtrees, ColumnEncoder.NONE);
+        ShardSummary summary =
+                TestIndex.streamRows(content, RowFileWriter.createSink(output, INSTANCE_ID, format, content));
+        return new TestShard(format, summary, allRows, output.toByteArray());
     }
 
     private record TestShard(RowFileFormat format, ShardSummary summary, RowBlock rows, byte[] bytes) {

@@ -93,7 +93,8 @@ class IndexFileTest {
             search.checkQuery(generator.generateQuery());
         }
 
-        file[file.length - 5000] ^= 1;
+        // The ids follow the codes, and take 10,000 bytes.
+        file[file.length - 15_000] ^= 1;
         assertThatThrownBy(() -> search.checkQuery(new Query.Knn(new float[dimension], 5000)))
                 .hasRootCauseInstanceOf(CorruptDataException.class);
     }

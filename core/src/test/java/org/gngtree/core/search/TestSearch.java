@@ -16,6 +16,7 @@ import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.TestIndex;
 import org.gngtree.core.tree.Subtree;
@@ -39,7 +40,9 @@ final class TestSearch implements RowStore {
             ShardIndex shard = openFile(writeFile(shardSubtrees));
             shards.add(shard);
             ByteArrayOutputStream file = new ByteArrayOutputStream();
-            CellFileWriter.writeFromSubtrees(file, TestIndex.INSTANCE_ID, shard.getSummary(), shardSubtrees);
+            ShardContent content = TestIndex.createContent(shardSubtrees);
+            TestIndex.streamRows(
+                    content, CellFileWriter.createSink(file, TestIndex.INSTANCE_ID, content.computeShape()));
             exactCells.put(shard, openCells(file, shard));
             file.reset();
             CellFileWriter.writeFromCodes(file, TestIndex.INSTANCE_ID, shard);

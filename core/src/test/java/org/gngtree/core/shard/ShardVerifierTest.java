@@ -101,7 +101,7 @@ class ShardVerifierTest {
                 .findFirst()
                 .orElseThrow();
         subtree.rows().getIds()[leaf.firstRow() + 1] = subtree.rows().getIds()[leaf.firstRow()];
-        assertProblems(rewriteShards(single, ROW_COUNT), "do not ascend");
+        assertProblems(rewriteShards(single, ROW_COUNT), "has a repeated id");
     }
 
     @Test
@@ -215,29 +215,37 @@ class ShardVerifierTest {
                         .toList());
     }
 
+    /** Returns the frames of the only subtree's tree part. */
     private static List<byte[]> readFrames(TestIndex index) throws IOException {
-        SectionReader reader = new SectionReader(
-                new ArrayByteSource(index.files().getFirst()), IndexWriter.createHeader(TestIndex.INSTANCE_ID));
-        List<byte[]> frames = new ArrayList<>(List.of(reader.readFrame()));
-        reader.extendSalt(getContentKey(frames));
-        while (!Arrays.equals(frames.getLast(), index.manifest().getSummary(0).toBytes())) {
+        IndexDirectory.Part part = findTreePart(index);
+        SectionReader reader = part.openReader(new ArrayByteSource(index.files().getFirst()));
+        List<byte[]> frames = new ArrayList<>();
+        while (reader.getPayloadPosition() < part.position() + part.size()) {
             frames.add(reader.readFrame());
         }
         return frames;
     }
 
+    /** Replaces the result of {@link #readFrames} with {@code frames} of the same total size. */
     private static TestIndex writeFrames(TestIndex single, List<byte[]> frames) throws IOException {
-        ByteArrayOutputStream file = new ByteArrayOutputStream();
-        SectionWriter writer = new SectionWriter(file, IndexWriter.createHeader(TestIndex.INSTANCE_ID));
-        writer.writeFrame(frames.getFirst());
-        writer.extendSalt(getContentKey(frames));
-        for (byte[] frame : frames.subList(1, frames.size())) {
+        IndexDirectory.Part part = findTreePart(single);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        SectionWriter writer = new SectionWriter(output, IndexFormat.RELOCATABLE.createHeader(TestIndex.INSTANCE_ID));
+        output.reset();
+        writer.startPart(part.key());
+        for (byte[] frame : frames) {
             writer.writeFrame(frame);
         }
-        return new TestIndex(single.manifest(), List.of(file.toByteArray()), single.subtrees());
+        assertThat((long) output.size()).isEqualTo(part.size());
+        byte[] file = single.files().getFirst().clone();
+        System.arraycopy(output.toByteArray(), 0, file, (int) part.position(), output.size());
+        return new TestIndex(single.manifest(), List.of(file), single.subtrees());
     }
 
-    private static long getContentKey(List<byte[]> frames) {
-        return Buffers.wrap(frames.getFirst()).getLong(2 * Integer.BYTES);
+    private static IndexDirectory.Part findTreePart(TestIndex index) throws IOException {
+        return IndexDirectory.readFrom(new ArrayByteSource(index.files().getFirst()), TestIndex.INSTANCE_ID)
+                .entries()
+                .getFirst()
+                .tree();
     }
 }

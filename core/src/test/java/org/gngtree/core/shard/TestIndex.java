@@ -2,11 +2,13 @@ package org.gngtree.core.shard;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowSink;
 import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;
@@ -83,7 +85,9 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
         List<String> problems = new ArrayList<>();
         for (int shard = 0; shard < files.size(); shard++) {
             RowFile rows = RowFile.open(
-                    new ArrayByteSource(writeRowFile(subtrees.get(shard))), INSTANCE_ID, manifest.getSummary(shard));
+                    new ArrayByteSource(writeRowFile(subtrees.get(shard))),
+                    INSTANCE_ID,
+                    streamRows(createContent(subtrees.get(shard)), _ -> {}));
             problems.addAll(
                     ShardVerifier.verify(manifest, shard, new ArrayByteSource(files.get(shard)), INSTANCE_ID, rows));
         }
@@ -92,8 +96,18 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
 
     public static byte[] writeRowFile(List<Subtree> shardSubtrees) throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
-        RowFileWriter.write(file, INSTANCE_ID, RowFileFormat.WITHOUT_IDS, shardSubtrees);
+        ShardContent content = createContent(shardSubtrees);
+        streamRows(content, RowFileWriter.createSink(file, INSTANCE_ID, RowFileFormat.WITHOUT_IDS, content));
         return file.toByteArray();
+    }
+
+    public static ShardContent createContent(List<Subtree> shardSubtrees) {
+        return ShardContent.create(IndexFormat.RELOCATABLE, shardSubtrees, ColumnEncoder.NONE);
+    }
+
+    /** Passes the rows to {@code sink} in the order of the index. */
+    public static ShardSummary streamRows(ShardContent content, RowSink sink) throws IOException {
+        return IndexWriter.write(OutputStream.nullOutputStream(), INSTANCE_ID, content, sink);
     }
 
     private static RowBlock selectRows(RowBlock rows, int[] treeNodeIds, int treeNodeId) {

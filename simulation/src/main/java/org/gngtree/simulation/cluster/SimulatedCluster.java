@@ -116,12 +116,20 @@ public final class SimulatedCluster {
         committedState.restoreSnapshot(
                 new CatalogStateMachine().captureSnapshot().get());
         logGroup.rewriteLog((term, bytes) -> {
-            LogEntry entry = LogEntry.fromBytes(bytes);
-            byte[] rewritten =
-                    new LogEntry(entry.fencingTerm(), entry.leaderId(), rewriter.apply(entry.command())).toBytes();
+            byte[] rewritten = rewriteEntry(bytes, rewriter);
             committedState.applyCommand(term, rewritten);
             return rewritten;
         });
+    }
+
+    /** Applies {@code rewriter} to each command that a leader proposes from now on. */
+    public void rewriteProposals(UnaryOperator<Command> rewriter) {
+        logGroup.setProposalRewriter(bytes -> rewriteEntry(bytes, rewriter));
+    }
+
+    private static byte[] rewriteEntry(byte[] bytes, UnaryOperator<Command> rewriter) {
+        LogEntry entry = LogEntry.fromBytes(bytes);
+        return new LogEntry(entry.fencingTerm(), entry.leaderId(), rewriter.apply(entry.command())).toBytes();
     }
 
     /** Returns the nodes that have not been retired. */

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -35,6 +36,7 @@ public final class LogGroup {
     private final EventLoop loop;
     private final SimulatedNetwork network;
     private final Observer observer;
+    private UnaryOperator<byte[]> proposalRewriter = UnaryOperator.identity();
     private final SortedMap<String, Optional<LogMember>> members = new TreeMap<>();
     private final List<Entry> committedEntries = new ArrayList<>();
     private final List<Entry> uncommittedEntries = new ArrayList<>();
@@ -114,6 +116,15 @@ public final class LogGroup {
         clearLog();
         entries.forEach(entry -> committedEntries.add(
                 new Entry(entry.term, rewriter.apply(entry.term, entry.command), entry.appender, entry.result)));
+    }
+
+    /** Applies {@code rewriter} to each later command before it is appended. */
+    public void setProposalRewriter(UnaryOperator<byte[]> rewriter) {
+        proposalRewriter = rewriter;
+    }
+
+    byte[] rewriteProposal(byte[] command) {
+        return proposalRewriter.apply(command);
     }
 
     /** Creates a new cluster from the log. Coordinators belong to it from their next start on; workers must adopt it. */

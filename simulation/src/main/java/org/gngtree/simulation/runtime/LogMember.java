@@ -85,7 +85,8 @@ final class LogMember implements ReplicatedLog {
     @Override
     public CompletableFuture<byte[]> appendCommand(byte[] command) {
         CompletableFuture<byte[]> result = startLeaderOperation();
-        leaderTerm.ifPresent(term -> group.proposeEntry(this, new LogGroup.Entry(term, command, this, result)));
+        leaderTerm.ifPresent(term ->
+                group.proposeEntry(this, new LogGroup.Entry(term, group.rewriteProposal(command), this, result)));
         return result;
     }
 

@@ -7,7 +7,6 @@ import java.util.Objects;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
-import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSink;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +16,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class CacheFile implements AutoCloseable {
     private final String name;
-    private final SinkFactory sinkFactory;
+
     private @Nullable TemporaryFile file;
     private @Nullable RowSink sink;
     private boolean hasFailed;
 
     /** Creates an instance whose steps do nothing unless {@link #createFile} succeeds. */
-    CacheFile(String name, SinkFactory sinkFactory) {
+    CacheFile(String name) {
         this.name = name;
-        this.sinkFactory = sinkFactory;
     }
 
     /** Creates the temporary file if {@code requiredBytes} are usable, and returns whether that succeeded. */
@@ -33,9 +31,9 @@ final class CacheFile implements AutoCloseable {
         return Tasks.tryAction("Creating " + name, () -> file = store.createTemporaryFile(requiredBytes));
     }
 
-    /** Writes the next rows. Call it from a unit of work. */
-    void addRows(RowBlock rows) {
-        tryStep(target -> {
+    /** Returns the receiver of the rows. Call it from a unit of work. */
+    RowSink openSink(SinkFactory sinkFactory) {
+        return rows -> tryStep(target -> {
             if (sink == null) {
                 sink = sinkFactory.createSink(target.getOutput(), name);
             }

@@ -10,9 +10,11 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.cells.CellFileWriter;
+import org.gngtree.core.data.RowSink;
 import org.gngtree.core.rows.RowFileWriter;
+import org.gngtree.core.shard.ColumnEncoder;
 import org.gngtree.core.shard.IndexWriter;
-import org.gngtree.core.shard.ShardShape;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 
@@ -21,6 +23,7 @@ import org.gngtree.core.tree.Subtree;
  * Only a failure of the index file is an error. Not thread-safe.
  */
 public final class ShardFiles implements AutoCloseable {
+    private final Build build;
     private final String indexName;
     private final List<Subtree> subtrees;
     private final CacheFile rowFile;
@@ -28,19 +31,19 @@ public final class ShardFiles implements AutoCloseable {
 
     /** Creates those of the row file and the cell file that leave {@code indexBytes} of usable space. */
     public ShardFiles(BlobStore store, Build build, String indexName, long indexBytes, List<Subtree> subtrees) {
+        this.build = build;
         this.indexName = indexName;
         this.subtrees = subtrees;
         RowFilePlan plan = RowFilePlan.fromExecutionPlan(build.specification().plan());
-        ShardShape shape = ShardShape.fromSubtrees(subtrees);
-        rowFile = new CacheFile(
-                BlobNames.getSiblingName(indexName, BlobKind.ROWS),
-                (output, name) -> RowFileWriter.createSink(output, name, build.resolveRowFileFormat(), subtrees));
-        cellFile = new CacheFile(
-                BlobNames.getSiblingName(indexName, BlobKind.CELLS),
-                (output, name) -> CellFileWriter.createSink(output, name, shape));
-        long rowBytes = plan.estimateDiskBytes(shape.getRowCount(), shape.dimension());
+        long rowCount = subtrees.stream()
+                .mapToLong(subtree -> subtree.root().rowCount())
+                .sum();
+        int dimension = subtrees.getFirst().rows().getDimension();
+        rowFile = new CacheFile(BlobNames.getSiblingName(indexName, BlobKind.ROWS));
+        cellFile = new CacheFile(BlobNames.getSiblingName(indexName, BlobKind.CELLS));
+        long rowBytes = plan.estimateDiskBytes(rowCount, dimension);
         boolean hasRowFile = plan.storesRows() && rowFile.createFile(store, indexBytes + rowBytes);
-        long cellBytes = CellFileWriter.estimateFileSize(shape.getRowCount(), shape.dimension());
+        long cellBytes = CellFileWriter.estimateFileSize(rowCount, dimension);
         cellFile.createFile(store, indexBytes + (hasRowFile ? rowBytes : 0) + cellBytes);
     }
 
@@ -48,9 +51,14 @@ public final class ShardFiles implements AutoCloseable {
     public ShardSummary writeFiles(TemporaryFile indexFile, MemoryBudget memory) {
         try (var _ = memory.reserveBytes(MemoryPool.SORTS, IndexWriter.estimateBufferBytes(subtrees))) {
             return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                ShardSummary summary = IndexWriter.write(output, indexName, subtrees, rows -> {
-                    rowFile.addRows(rows);
-                    cellFile.addRows(rows);
+                ShardContent content = ShardContent.create(build.resolveIndexFormat(), subtrees, ColumnEncoder.NONE);
+                RowSink rowSink = rowFile.openSink((stream, name) ->
+                        RowFileWriter.createSink(stream, name, build.resolveRowFileFormat(), content));
+                RowSink cellSink = cellFile.openSink(
+                        (stream, name) -> CellFileWriter.createSink(stream, name, content.computeShape()));
+                ShardSummary summary = IndexWriter.write(output, indexName, content, rows -> {
+                    rowSink.addRows(rows);
+                    cellSink.addRows(rows);
                 });
                 rowFile.finishOutput();
                 cellFile.finishOutput();

@@ -100,7 +100,7 @@ public final class CellFileRefiller {
 
     /** Returns false if the file would be of no use. It does not queue behind build tasks, because it holds the index. */
     private boolean decodeCells(String name, long expectedBytes, ShardIndex shard) {
-        if (shard.getBasis().isPermutation()) {
+        if (!shard.hasRotatedCodes()) {
             return false;
         }
         store.storeContents(

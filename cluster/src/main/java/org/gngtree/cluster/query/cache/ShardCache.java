@@ -27,6 +27,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.codes.CodeFile;
+import org.gngtree.core.shard.ShardColumn;
 import org.gngtree.core.shard.ShardIndex;
 
 /**
@@ -291,6 +292,14 @@ public final class ShardCache {
         addResidentBytes(Math.min(0, byteCount - entry.countedBytes.getAndAccumulate(byteCount, Math::min)));
     }
 
+    /** Counts the present size of a leased {@code entry}, unless another has replaced it, and returns the difference. */
+    private synchronized long recountEntry(Entry entry) {
+        long byteCount = entry.shard.getMemoryBytes();
+        return entry.isTransient || entry.equals(entries.get(entry.name))
+                ? byteCount - entry.countedBytes.getAndSet(byteCount)
+                : 0;
+    }
+
     private synchronized List<Entry> listEntriesByLastUse() {
         return entries.values().stream()
                 .sorted(Comparator.comparingLong(entry -> entry.lastUseNanoTime))
@@ -358,6 +367,20 @@ public final class ShardCache {
 
         public ShardIndex getShard() {
             return entry.shard;
+        }
+
+        /** Returns an attribute, which stays in the cache with the codes. The first call reads the disk, so no unit of work may make it. */
+        public ShardColumn loadColumn(String columnName) {
+            ShardColumn column = entry.shard.findLoadedColumn(columnName);
+            if (column == null) {
+                column = store.streamBlob(
+                        entry.name,
+                        Scheduler.WorkClass.EXPENSIVE_QUERY,
+                        source -> entry.shard.loadColumn(columnName, source));
+                addResidentBytes(recountEntry(entry));
+                returnBorrowedMemory();
+            }
+            return column;
         }
 
         @Override
