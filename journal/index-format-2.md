@@ -16,21 +16,20 @@ index file, and every released format must be read, rebuilt and tested for ever.
 
 ## Layout
 
-A file is a header, any number of subtrees, a directory frame and a footer with the directory's size. The directory has the
-shard summary and, for each subtree, its key and the position and size of each part.
+A file is a header, parts, a directory and a footer with the directory's position. The directory has the shard summary and the
+key, position and size of each part. docs/file-formats.md has the bytes.
 
-| Part of a subtree | Frames | Loaded |
+| Part | Frames | Loaded |
 |---|---|---|
-| Descriptor | Dimension, row count, bits per code, Merkle hash, codebook hash, and each column's name and type | On opening |
 | Codebook | One basis, centre, exponent and grid | On opening |
-| Nodes | As in format 1, with the splitters, which single probes prune by | On opening |
-| Ids | As in format 1, in row order | On opening |
-| Segments | Exact leaves as in format 1; errors, block boxes and codes in tiles of 64 blocks | On opening; codes can be paged out |
-| Ball | As in format 1 | On opening |
-| For each column | A column header, then one frame of values per segment | On first use, into the shard cache |
+| Tree of a subtree | Nodes, segments, ids and ball, as in format 1 | On opening; codes can be paged out |
+| Column of a subtree | A column header, then one frame of values per segment | On first use, into the shard cache |
 
-- **Subtrees are relocatable.** A frame's salt is the subtree's key, which hashes the descriptor, and its position counts from
-  the subtree's start. The writer needs one subtree at a time, and a replica can assemble a file from parts.
+- **Parts are relocatable.** A frame's salt is its part's key, and its position counts from the part's start. The writer needs one
+  subtree at a time, and a replica can assemble a file from parts. The first design had a descriptor frame per subtree, and an
+  empty codebook frame where an earlier subtree had the same codebook. That made a subtree's bytes depend on its file, so
+  codebooks and columns became parts of their own, and the descriptor merged into the directory.
+- **The feature level of a build selects the format,** so a repeated task and a repair write the original bytes.
 - **Row order** is leaf order, and k-d order of the codes within a leaf, with ties by id. Leaves stay contiguous, so the tree
   remains the index. Ids, codes, attributes, masks, row files and cell files share this order. `TreeHash` still takes a leaf's rows
   by id, so the verifier sorts them. The keys of row and cell files must cover the codebook hash, since the order depends on it.
@@ -40,8 +39,7 @@ shard summary and, for each subtree, its key and the position and size of each p
 - **The codebook is an input of the writer.** A build may train it or keep the previous version's. A row's code depends only on
   the row and the codebook, so a replica with yesterday's subtree needs the nodes, the ids and the arrivals, and checks the
   result against the blob's checksum. A kept codebook cannot be recomputed, so each version also stores its codebooks in one
-  replicated file: about 17 KB per subtree at dimension 64. A deletion in the subtree forces a new one. Small subtrees share
-  a codebook: the frame is empty if an earlier subtree of the file has the same hash.
+  replicated file: about 17 KB per subtree at dimension 64. A deletion in the subtree forces a new one. Subtrees may share a codebook.
 
 ## Attribute frames
 
