@@ -14,8 +14,8 @@ A wait that ends at cancellation was not tried.
 
 **Attempt.** K237's limit per file passes the test with one hung file, and fails it with two. A lower limit only raises the number of files, and leaves cores idle while one chunk is read.
 
-**Fix.** `MonitoredDisk` already finds the reads that exceed 30 s. It now refuses further reads of those files, and of all files once four hang, with an error that marks no damage. This covers open files and search threads too,
-and replaces `FileReadLimiter`. Meanwhile `BlobStore` runs the remaining reads on one thread each, since hung ones may hold a whole pool. A scan stops waiting for its read and releases its memory.
+**Fix.** `MonitoredDisk` already finds the reads that exceed 30 s. It now refuses further reads of those files, and of all files once four hang, with an error that marks no damage. This covers open files and search threads too.
+Meanwhile `BlobStore` runs the remaining reads on one thread each, since hung ones may hold a whole pool. A scan stops waiting for its read and releases its memory.
 
 | Rejected | Reason |
 |---|---|
@@ -23,7 +23,15 @@ and replaces `FileReadLimiter`. Meanwhile `BlobStore` runs the remaining reads o
 | Replace each blocked thread | The reads of the hung file that queued during the first 30 s would block the replacements |
 | Let every caller stop waiting | A late read could write into a pooled buffer that has another owner by then. A scan shares no buffer with its caller |
 
-**Cost.** The limiter acted at once. Now one hung file can block a pool until its read is overdue, and work that queued meanwhile stays blocked. If reads hold all 16 disk threads, the probe
-hangs too, and the worker's last replicas give 503, which the limiter had prevented for one file. The measured 1,000,000-row case was not repeated on real processes.
+**Mistake.** That fix first deleted `FileReadLimiter`, which brought K237 back: one hung file blocked a pool for up to 35 s, until its read was overdue, and work that had queued meanwhile stayed blocked.
+If the reads held all 16 disk threads, the probe hung too. The test hid this, because it advanced the disk's clock before it read the intact file.
+It also failed on a loaded machine: it waited for one read per file, and a submitted read whose thread started after the clock had advanced was refused, correctly.
 
-**Tests.** `BlobStoreTest.hungReadsOfTwoFilesLeaveAThreadForOtherFiles`, whose hang moved from the reader into the disk so that it can become overdue, and `FailedDiskTest.radiusScansOfOneHungChunkLeaveMemoryForOtherScans`.
+**Second fix.** The limiter is back for the time before a read is overdue, with one limit per pool instead of one per file. The first concurrent read of a file always starts, and further ones wait while the limit is reached:
+12 of the 16 disk threads, or one background thread per core. The background pool has one spare thread, so beyond the limit a read gets its own thread while fewer than four files are being read.
+Three hung files therefore leave a thread in each pool, with no timer. A timer was rejected, because a background read takes seconds on a healthy disk too.
+
+**Cost.** Two short critical sections per read (not measured). A node runs up to three more background reads than its pool has threads. While a file hangs and is not yet overdue, each other file has one read at a time.
+The measured 1,000,000-row case was not repeated on real processes.
+
+**Tests.** `BlobStoreTest.hungReadsOfSeveralFilesLeaveAThreadForOtherFiles`, `BlobStoreTest.overdueReadsMakeTheDiskRefuseOnlyTheirFiles` and `FailedDiskTest.radiusScansOfOneHungChunkLeaveMemoryForOtherScans`.

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ public final class BlobStore {
     private final long reservedBytes;
     private final IntactFiles intactFiles;
     private final WriteFailures writeFailures;
+    private final Map<Scheduler.WorkClass, FileReadLimiter> readLimiters;
 
     /** The temporary files whose deletion has failed. */
     private final Set<String> abandonedNames = new ConcurrentSkipListSet<>();
@@ -51,6 +53,11 @@ public final class BlobStore {
         this.reservedBytes = reservedBytes;
         this.intactFiles = new IntactFiles(disk);
         this.writeFailures = new WriteFailures(scheduler);
+        this.readLimiters = Map.of(
+                Scheduler.WorkClass.DISK,
+                FileReadLimiter.createForDiskPool(scheduler),
+                Scheduler.WorkClass.BACKGROUND,
+                FileReadLimiter.createForBackgroundPool(scheduler));
     }
 
     /** Deletes temporary files and lists the blobs. Must finish before any other method is called. */
@@ -134,8 +141,7 @@ public final class BlobStore {
 
     private <T> T useBlob(
             String name, Scheduler.WorkClass workClass, Scheduler.Work<ByteSource> opener, FileReader<T> reader) {
-        // Overdue reads may hold all threads of a fixed pool, and that of the scrubber has one per call.
-        return scheduler.runWork(disk.listHungFiles().isEmpty() ? workClass : Scheduler.WorkClass.SCRUB, () -> {
+        return runRead(name, workClass, () -> {
             long generation = intactFiles.getGeneration(name);
             try (ByteSource source = opener.run()) {
                 return reader.readFile(source);
@@ -151,6 +157,15 @@ public final class BlobStore {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " is missing or damaged: " + error);
             }
         });
+    }
+
+    private <T> T runRead(String name, Scheduler.WorkClass workClass, Scheduler.Work<T> work) {
+        if (!disk.listHungFiles().isEmpty()) {
+            // Overdue reads may hold all threads of a fixed pool, and that of the scrubber has one per call.
+            return scheduler.runWork(Scheduler.WorkClass.SCRUB, work);
+        }
+        FileReadLimiter limiter = readLimiters.get(workClass);
+        return limiter == null ? scheduler.runWork(workClass, work) : limiter.runRead(name, work);
     }
 
     /**

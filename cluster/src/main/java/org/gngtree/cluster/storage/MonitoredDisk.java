@@ -34,7 +34,7 @@ public final class MonitoredDisk implements Disk {
     /** An operation on a new file may have to write all of its bytes, which extend the timeout at this rate. */
     private static final long MIN_WRITE_BYTES_PER_SECOND = 1 << 20;
 
-    private static final int MAX_HUNG_FILE_COUNT = 4;
+    static final int MAX_HUNG_FILE_COUNT = 4;
 
     private final Disk disk;
     private final AtomicLong nextOperationId = new AtomicLong();

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobStoreTest {
@@ -84,9 +85,24 @@ class BlobStoreTest {
         checkReadDuringHungReads(workClass, 1);
     }
 
-    @Test
-    void hungReadsOfTwoFilesLeaveAThreadForOtherFiles() {
-        checkReadDuringHungReads(Scheduler.WorkClass.BACKGROUND, 2);
+    @ParameterizedTest
+    @CsvSource({"BACKGROUND, 2", "BACKGROUND, 3", "DISK, 2", "DISK, 3"})
+    void hungReadsOfSeveralFilesLeaveAThreadForOtherFiles(Scheduler.WorkClass workClass, int hungFileCount) {
+        checkReadDuringHungReads(workClass, hungFileCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BACKGROUND, 1", "BACKGROUND, 2", "DISK, 1"})
+    void overdueReadsMakeTheDiskRefuseOnlyTheirFiles(Scheduler.WorkClass workClass, int hungFileCount) {
+        List<Future<Boolean>> hungReads = startOverdueReads(workClass, hungFileCount);
+
+        assertOtherFileIsReadable(workClass);
+        for (String name : hungNames) {
+            assertThatThrownBy(() -> store.readBlob(name, workClass, _ -> true))
+                    .hasMessageContaining("have not finished");
+            assertThat(store.isIntact(name)).isTrue();
+        }
+        recoverDisk(hungReads);
     }
 
     @Test
@@ -157,37 +173,52 @@ class BlobStoreTest {
         assertThat(store.hasBlob(blob)).isTrue();
     }
 
+    /** Each of {@code hungFileCount} files gets more reads than any pool has threads. None of them is overdue. */
     private void checkReadDuringHungReads(Scheduler.WorkClass workClass, int hungFileCount) {
-        List<Future<Boolean>> hungReads = startOverdueReads(workClass, hungFileCount);
-
-        assertThat(new Tasks(scheduler).forkTask(() -> store.checkBlob(blob, workClass)))
-                .succeedsWithin(READ_TIMEOUT)
-                .isEqualTo(true);
-        for (String name : hungNames) {
-            assertThatThrownBy(() -> store.readBlob(name, workClass, _ -> true))
-                    .hasMessageContaining("have not finished");
-            assertThat(store.isIntact(name)).isTrue();
+        List<Future<Boolean>> hungReads = new ArrayList<>();
+        for (String name : storeFiles(hungFileCount)) {
+            for (int index = 0; index < scheduler.getCoreCount() + 16; index++) {
+                hungReads.add(startRead(name, workClass, _ -> diskRecovery.join()));
+            }
         }
+
+        assertOtherFileIsReadable(workClass);
+        assertThat(scheduler.startWork(workClass, () -> true)).succeedsWithin(READ_TIMEOUT);
         recoverDisk(hungReads);
     }
 
-    /** Each of {@code hungFileCount} files gets one running read, and then more reads than any pool has threads. */
+    private void assertOtherFileIsReadable(Scheduler.WorkClass workClass) {
+        assertThat(new Tasks(scheduler).forkTask(() -> store.checkBlob(blob, workClass)))
+                .succeedsWithin(READ_TIMEOUT)
+                .isEqualTo(true);
+    }
+
+    private List<String> storeFiles(int fileCount) {
+        return IntStream.rangeClosed(1, fileCount)
+                .mapToObj(index -> store.storeBytes(new BuildKey(1, 1).getShardName(index), CONTENTS)
+                        .name())
+                .toList();
+    }
+
+    /** Each of {@code hungFileCount} files gets more reads than any pool has threads. The running ones become overdue. */
     private List<Future<Boolean>> startOverdueReads(Scheduler.WorkClass workClass, int hungFileCount) {
-        IntStream.rangeClosed(1, hungFileCount)
-                .forEach(index -> hungNames.add(store.storeBytes(new BuildKey(1, 1).getShardName(index), CONTENTS)
-                        .name()));
+        hungNames.addAll(storeFiles(hungFileCount));
         List<Future<Boolean>> hungReads = new ArrayList<>();
-        hungNames.forEach(name -> hungReads.add(startRead(name, workClass)));
-        startedHungReads.acquireUninterruptibly(hungFileCount);
         for (int index = 0; index < scheduler.getCoreCount() + 16; index++) {
-            hungNames.forEach(name -> hungReads.add(startRead(name, workClass)));
+            hungNames.forEach(name -> hungReads.add(startRead(name, workClass, _ -> true)));
         }
+        // A submitted read that reaches the disk only after the clock has advanced would be refused.
+        FileReadLimiter limiter = workClass == Scheduler.WorkClass.DISK
+                ? FileReadLimiter.createForDiskPool(scheduler)
+                : FileReadLimiter.createForBackgroundPool(scheduler);
+        startedHungReads.acquireUninterruptibly(Math.max(hungFileCount, limiter.getReadLimit()));
         monitoredDisk.advanceClock(DiskProbe.TIMEOUT.plusSeconds(1));
         return hungReads;
     }
 
-    private Future<Boolean> startRead(String name, Scheduler.WorkClass workClass) {
-        FutureTask<Boolean> read = new FutureTask<>(() -> store.readBlob(name, workClass, _ -> true));
+    private Future<Boolean> startRead(
+            String name, Scheduler.WorkClass workClass, BlobStore.FileReader<Boolean> reader) {
+        FutureTask<Boolean> read = new FutureTask<>(() -> store.readBlob(name, workClass, reader));
         Thread thread = Thread.startVirtualThread(read);
         while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
             Thread.onSpinWait();
