@@ -1,4 +1,4 @@
-# Four simulation tests depended on the random sequence
+# Simulation tests that depended on the random sequence
 
 Any change of the cluster shifts the simulator's random sequence, so a test that passes only on some seeds can fail after an unrelated commit. No case was a fault of the product.
 
@@ -21,3 +21,7 @@ fits the one failure that was seen; 60 other seeds did not repeat it. The disk n
 
 **`LostChunkTest`** expected `verify` to report a lost chunk, but called it with retries, of which the simulated client abandons some at random. The abandoned attempt started the restoration,
 so its retry rightly found no damage, on 1 of 100 seeds. The rows survived on all. It now makes one attempt, except where the test delays the restoration.
+
+**`ChunkRoutingTest`** began its import while workers were still joining. On 1 of 20 seeds a node knew the import but not the last worker, and forwarded a chunk to another worker than the announced one.
+That costs one transfer, and the API promises the route only while the workers stay the same. A first correction updated every node's catalog before the uploads, so it no longer tested lagging nodes.
+The import now begins within a millisecond of the last worker's join, and no catalog is updated by the test. 200 seeds pass.

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gngtree.simulation.QueryScenario.DATASET;
 
 import java.time.Duration;
-import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.simulation.cluster.Client;
-import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
 /** Uploads chunks through any node, and compares their replicas with the endpoints that the import has announced. */
@@ -31,10 +29,6 @@ class ChunkRoutingTest {
         while (session.chunkEndpoints().size() < WORKER_COUNT) {
             client.sleep(Duration.ofSeconds(1));
             session = beginImport();
-        }
-        // A node routes by its own catalog, which lists all workers only after a linearizable read.
-        for (SimulatedNode node : scenario.cluster.getNodes()) {
-            client.callNode(node, ClusterApi::listDatasets);
         }
         long importId = session.id();
         for (int index = 0; index < CHUNK_COUNT; index++) {

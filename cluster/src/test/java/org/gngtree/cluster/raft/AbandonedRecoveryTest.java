@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery is forced on a member that starts only after the others have acknowledged more commands. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -24,6 +25,7 @@ class AbandonedRecoveryTest {
 
             group.startMembers(2);
 
+            assertRunningMajorityCommits(group);
             assertOnlyLastMemberStops(group);
         }
     }
@@ -35,6 +37,7 @@ class AbandonedRecoveryTest {
 
             group.startMembers(2);
 
+            assertRunningMajorityCommits(group);
             assertOnlyLastMemberStops(group);
         }
     }
@@ -48,6 +51,7 @@ class AbandonedRecoveryTest {
 
             group.startMembers(2);
 
+            assertRunningMajorityCommits(group);
             assertOnlyLastMemberStops(group);
         }
     }
@@ -63,6 +67,24 @@ class AbandonedRecoveryTest {
             group.startMembers(2);
 
             assertOnlyLastMemberStops(group);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("K270: a member with an abandoned recovery answers no poll, so a restarted majority waits for it")
+    void restartedMajorityCommitsBesideAbandonedRecovery() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            continueWithoutRecoveredMember(group);
+            group.startMembers(2);
+            group.awaitPolls(2, 10);
+            group.stopMembers(0, 1);
+
+            group.startMembers(0, 1);
+
+            group.awaitPolls(0, 30);
+            assertThat(LoopbackPorts.isPortOpen(group.getRaftPort(0))).isTrue();
+            group.commitCommands(1);
+            assertThat(group.getLog(2).isVoting()).isFalse();
         }
     }
 
@@ -186,6 +208,12 @@ class AbandonedRecoveryTest {
         group.stopMembers(0, 1, 2);
         group.getOperator().forceRecovery(2);
         recoverFirstMember(group, 1);
+    }
+
+    private static void assertRunningMajorityCommits(LoopbackGroup group) {
+        group.awaitPolls(2, 10);
+        group.healLinks();
+        group.commitCommands(1);
     }
 
     private static void assertOnlyLastMemberStops(LoopbackGroup group) throws IOException {

@@ -25,6 +25,8 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
     static final String REPLACED_ENTRY = "a member replaced an entry that it had applied";
     static final String REMOVED_VOTER = "a leader added a member whose removal is final";
     static final String NEEDLESS_STOP = "a poll of all members is insufficient although the intact ones could continue";
+    static final String DISCARDED_RECOVERY =
+            "a member discarded the log of a forced recovery for that of another one, without an adoption";
 
     /** Stops at the first violation, whose trace is then a shortest one. */
     Result exploreStates() {
@@ -81,7 +83,8 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         int[] peers = IntStream.range(0, state.members.length)
                 .filter(peer -> (processes >> peer & 1) != 0)
                 .toArray();
-        if (IntStream.of(peers).anyMatch(peer -> state.members[peer].cluster != state.members[index].cluster)) {
+        if (rules.checksClusterIds()
+                && IntStream.of(peers).anyMatch(peer -> state.members[peer].cluster != state.members[index].cluster)) {
             return;
         }
         int latestClaim = IntStream.of(peers)
@@ -142,7 +145,6 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             }
             // Any other insufficient poll changes no state.
             if (fenced || next.violation != null || next.replacedName != 0 || next.finalRemovals != 0) {
-
                 successors.accept(next);
             }
             return;
@@ -154,9 +156,11 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         }
         long fenceTerm = fenced ? 0 : rules.getFenceTerm(poll, member.isStarted());
         if (fenceTerm == 0) {
-
+            long logEpoch = Epochs.getEpoch(member.log.getLastEntry().term());
             adoptPoll(member, poll.localName(), poll);
-
+            if (logEpoch != 0 && logEpoch == member.cluster && Epochs.getEpoch(member.term) != logEpoch) {
+                next.violation = DISCARDED_RECOVERY;
+            }
             successors.accept(next);
         } else if (scenario.allowsEvent(next, Event.FENCE)) {
             ModelState fencing = next.beginStep(Event.FENCE, index);

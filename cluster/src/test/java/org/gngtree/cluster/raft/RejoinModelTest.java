@@ -33,10 +33,10 @@ class RejoinModelTest {
 
     @Test
     void rulesOfRelease030HaveViolations() {
-        assertThat(Stream.of(OLD_CONFIGURATION, TWO_PROCESSES))
+        assertThat(Stream.of(SECOND_RECOVERY, OLD_CONFIGURATION, TWO_PROCESSES))
                 .extracting(scenario ->
                         exploreScenario(scenario, RejoinRules.RELEASE_0_3_0).violation())
-                .containsExactly(RejoinModel.NEEDLESS_STOP, RejoinModel.LOST_ENTRY);
+                .containsExactly(RejoinModel.DISCARDED_RECOVERY, RejoinModel.NEEDLESS_STOP, RejoinModel.LOST_ENTRY);
     }
 
     @Test

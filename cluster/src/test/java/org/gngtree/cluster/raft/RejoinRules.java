@@ -22,12 +22,16 @@ enum RejoinRules {
             return false;
         }
     },
-    /** Release 0.3.0 stopped both sides of every conflict, and knew a voter only by its name. */
+    /** Release 0.3.0 stopped both sides of every conflict, knew a voter only by its name, and kept the cluster id at a recovery. */
     RELEASE_0_3_0 {
         @Override
         PollResult createPoll(String name, Map<String, MemberState> replies, List<String> configuredNames) {
-
             return new PollResult(name, replies, configuredNames);
+        }
+
+        @Override
+        boolean checksClusterIds() {
+            return false;
         }
 
         @Override
@@ -76,6 +80,10 @@ enum RejoinRules {
     }
 
     boolean checksGenerations() {
+        return true;
+    }
+
+    boolean checksClusterIds() {
         return true;
     }
 
