@@ -177,6 +177,7 @@ final class OutageChecks {
             }
             client.sleepBetween(Duration.ofMillis(10), Duration.ofSeconds(15));
         }
+        leaseEndNanos = Long.MAX_VALUE;
         recovery.run();
     }
 

@@ -25,11 +25,11 @@ class ChunkRoutingTest {
     }
 
     private void importChunks() {
-        ImportSession session = beginImport();
-        while (session.chunkEndpoints().size() < WORKER_COUNT) {
-            client.sleep(Duration.ofSeconds(1));
-            session = beginImport();
+        // The import begins as soon as the last worker has joined, so the catalogs of the other nodes lag behind both.
+        while (scenario.cluster.getCommittedCatalog().listAcceptingWorkers().size() < WORKER_COUNT) {
+            client.sleep(Duration.ofMillis(1));
         }
+        ImportSession session = beginImport();
         long importId = session.id();
         for (int index = 0; index < CHUNK_COUNT; index++) {
             int chunkIndex = index;
@@ -38,7 +38,7 @@ class ChunkRoutingTest {
 
         Catalog catalog = scenario.cluster.getCommittedCatalog();
         Import openImport = catalog.requireImport(importId);
-        assertThat(session.chunkEndpoints()).doesNotHaveDuplicates();
+        assertThat(session.chunkEndpoints()).hasSize(WORKER_COUNT).doesNotHaveDuplicates();
         assertThat(openImport.chunks()).hasSize(CHUNK_COUNT);
         for (int index = 0; index < CHUNK_COUNT; index++) {
             String endpoint = session.chunkEndpoints().get(ImportSession.selectWorkerIndex(index, WORKER_COUNT));
