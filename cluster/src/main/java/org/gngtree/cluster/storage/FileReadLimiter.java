@@ -1,8 +1,8 @@
 package org.gngtree.cluster.storage;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedList;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +23,7 @@ final class FileReadLimiter {
 
     // Guarded by this.
     private final Map<String, Integer> readCountsByName = new HashMap<>();
-    private final Queue<Read> waitingReads = new LinkedList<>();
+    private final Queue<Read> waitingReads = new ArrayDeque<>();
     private int readCount;
 
     private FileReadLimiter(Scheduler scheduler, WorkClass workClass, WorkClass overflowClass, int readLimit) {
