@@ -43,5 +43,5 @@ offered and about 155 answered until the commit, and the script's 400 clients sl
 The fix was not run on 40 machines.
 
 **Tests.** `ReducedCapacityTest.backlogAfterTheLossOfTwoWorkersFailsNoQuery` fails with the admission's refusal if no request may wait. `QueryAdmissionQueueTest` checks the order and each bound.
-`WorkerLossTest.queriesSpreadOverManySubstitutesAndAddFewCalls` allows 6 row calls per query, all from the receiving node; `89945c8` made 31 to 40 in a larger simulation.
+`WorkerLossTest.queriesSpreadOverManySubstitutesAndAddFewCalls` allows 6 row calls per query for the mean pair of workers, all from the receiving node; `89945c8` made 31 to 40 in a larger simulation.
 `SlowSearchWorkerTest` requires that a slow worker fails no query.

@@ -10,8 +10,16 @@ Any change of the cluster shifts the simulator's random sequence, so a test that
 | Each of the 20 pairs in turn | 5.0 to 6.2 | 1 of 20 |
 | The same, with rows from their own generator | 5.2 to 5.6 | 0 of 21 |
 
-The mean alone lets one pair exceed the limit, so the class has both tests. `queriesSpreadOverManySubstitutesAndAddFewCalls` is the first row, with its rows and its limit; it made 248 of the 300 permitted calls
-when it was restored, and still depends on the sequence. `lossOfEachPairAddsFewCallsOnAverage` is the last row. Its pairs are paused, and one of them then loses its power, which must add no call to the same queries.
+The mean alone lets one pair exceed the limit, so the class has both tests. `queriesSpreadOverManySubstitutesAndAddFewCalls` was the first row, and failed on 6 of 30 further seeds, although the calls went to 37 or 38 of the 38 survivors.
+Its calls follow the number of hits in the lost shards, which is 5 per query for the mean pair, but 3.8 to 6.8 for a drawn one. Its limit is therefore 1.2 calls per such hit, which is the same 6 calls for the mean pair,
+and the pair may have 1.3 times the mean number of hits. Scaling by the number of lost shards would not help: 17 shards caused 193 to 345 calls.
+
+| Rows and queries | Calls per lost hit, 30 seeds |
+|---|---|
+| From the simulator's sequence, 50 queries | 0.87 to 1.45 |
+| From their own generator, 200 queries (chosen) | 1.07 to 1.13 |
+
+`lossOfEachPairAddsFewCallsOnAverage` is the last row of the first table. Its pairs are paused, and one of them then loses its power, which must add no call to the same queries.
 In both, no counted call may go to a lost worker: the calls read rows from live ones.
 
 **`HungDiskTest`** slowed a disk a million times, and waited an hour after restoring it. An operation keeps the delay that it has drawn, which in 1 of 100 draws can reach 6 hours. That

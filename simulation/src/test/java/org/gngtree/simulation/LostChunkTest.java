@@ -2,8 +2,6 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,8 +21,6 @@ import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
-import org.gngtree.core.io.ArrayByteSource;
-import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedFile;
@@ -506,18 +502,11 @@ class LostChunkTest {
     }
 
     private List<Long> listIdsOfFirstChunk(int shardIndex) {
-        String name = scenario.getIndexBlob(shardIndex).name();
-        try {
-            ShardIndex index = ShardIndex.open(
-                    new ArrayByteSource(getFile(getBuilder(shardIndex), name).getContents()), name);
-            return Arrays.stream(index.getIds(0, index.getRowCount()))
-                    .filter(id -> id < getFirstChunkRowCount())
-                    .sorted()
-                    .boxed()
-                    .toList();
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
+        return Arrays.stream(scenario.readShardIds(shardIndex))
+                .filter(id -> id < getFirstChunkRowCount())
+                .sorted()
+                .boxed()
+                .toList();
     }
 
     private static List<Long> parseIds(String message) {

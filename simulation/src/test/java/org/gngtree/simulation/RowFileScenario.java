@@ -2,6 +2,8 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.FileHeader;
+import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -128,6 +131,23 @@ final class RowFileScenario {
     Blob getIndexBlob(int shardIndex) {
         Catalog catalog = cluster.getCommittedCatalog();
         return catalog.requireBlob(catalog.getBuildKey(getVersion().buildId()).getIndexName(shardIndex));
+    }
+
+    /** Returns the row ids in the builder's copy of the shard's index file. */
+    long[] readShardIds(int shardIndex) {
+        Blob blob = getIndexBlob(shardIndex);
+        SimulatedFile file = cluster.getNode(blob.replicas().getFirst())
+                .getMachine()
+                .getDisk()
+                .getFiles()
+                .get(blob.name());
+        try {
+            ShardIndex index = ShardIndex.open(
+                    new ArrayByteSource(Objects.requireNonNull(file).getContents()), blob.name());
+            return index.getIds(0, index.getRowCount());
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     SortedMap<String, SimulatedFile> listRowFiles() {

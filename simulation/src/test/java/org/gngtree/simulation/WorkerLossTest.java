@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
@@ -27,6 +30,12 @@ class WorkerLossTest {
     private static final int QUERIES_PER_PAIR = 15;
     private static final int PAIR_COUNT = WORKER_COUNT / 2;
     private static final int LOST_PAIR_INDEX = 3;
+    private static final int PAIR_QUERY_COUNT = 200;
+    private static final int NEIGHBOR_COUNT = 100;
+    private static final int MEAN_HITS_PER_PAIR = NEIGHBOR_COUNT / PAIR_COUNT;
+
+    /** The hits in the shards of one pair vary with the trace, so its limit is per hit: 6 calls for the mean pair. */
+    private static final double MAX_CALLS_PER_LOST_HIT = 6.0 / MEAN_HITS_PER_PAIR;
 
     private final RowFileScenario scenario = new RowFileScenario(16, WORKER_COUNT);
     private final ScriptedCluster scripted = scenario.scripted;
@@ -38,21 +47,23 @@ class WorkerLossTest {
 
     @Test
     void queriesSpreadOverManySubstitutesAndAddFewCalls() {
-        runAfterFirstBuild(scripted.importer, () -> {
+        runAfterFirstBuild(createFixedImporter(), () -> {
             cluster.listNodes(SimulatedNode::isWorker).forEach(this::checkSecondReplicas);
+            long lostHitCount = countHitsOfPair(LOST_PAIR_INDEX, PAIR_QUERY_COUNT);
+            assertThat(lostHitCount).isLessThanOrEqualTo(MEAN_HITS_PER_PAIR * PAIR_QUERY_COUNT * 13 / 10);
 
             cutPower();
             sendQueries(QueryPlan.FanOut.DIRECT, 0, QUERY_COUNT);
 
-            assertThat(countRowCalls(0, QUERY_COUNT)).isLessThanOrEqualTo(6 * QUERY_COUNT);
+            assertThat((double) countRowCalls(0, PAIR_QUERY_COUNT) / lostHitCount)
+                    .isLessThanOrEqualTo(MAX_CALLS_PER_LOST_HIT);
             sendQueries(QueryPlan.FanOut.RELAY, 0, QUERY_COUNT);
         });
     }
 
     @Test
     void lossOfEachPairAddsFewCallsOnAverage() {
-        // The row calls of a query depend on the data.
-        runAfterFirstBuild(new Importer(cluster, scripted.dataset, new SimulationRandom(1)), () -> {
+        runAfterFirstBuild(createFixedImporter(), () -> {
             cluster.listNodes(SimulatedNode::isWorker).forEach(this::checkSecondReplicas);
 
             // The calls for one pair depend on which shards it has built, so each worker is lost once.
@@ -91,6 +102,33 @@ class WorkerLossTest {
             assertThat(sumValues(bytes)).isLessThan(sumValues(healthyBytes) * 11 / 10);
             assertThat(Collections.max(bytes.values())).isLessThan(Collections.max(healthyBytes.values()) * 13 / 10);
         });
+    }
+
+    /** The row calls of a query depend on the data. */
+    private Importer createFixedImporter() {
+        return new Importer(cluster, scripted.dataset, new SimulationRandom(1));
+    }
+
+    /** Returns how many hits of the first {@code queryCount} queries are in shards that the pair has built. */
+    private long countHitsOfPair(int pairIndex, int queryCount) {
+        Set<Long> pairIds = IntStream.range(0, scenario.getVersion().shardCount())
+                .filter(shard -> listPair(pairIndex)
+                        .contains(scenario.getIndexBlob(shard).replicas().getFirst()))
+                .mapToObj(scenario::readShardIds)
+                .flatMapToLong(LongStream::of)
+                .boxed()
+                .collect(Collectors.toSet());
+        return IntStream.range(0, queryCount)
+                .mapToObj(id -> scripted.client.callNode(
+                        cluster.getNode("coordinator-0"),
+                        api -> api.runQuery(scripted.dataset.getName(), createQuery(id))))
+                .flatMapToLong(answer -> LongStream.of(answer.ids()))
+                .filter(pairIds::contains)
+                .count();
+    }
+
+    private QueryRequest createQuery(int id) {
+        return QueryRequest.createKnn(scripted.dataset.getRow(id), NEIGHBOR_COUNT);
     }
 
     private void runAfterFirstBuild(Importer importer, Runnable checks) {
@@ -144,8 +182,8 @@ class WorkerLossTest {
 
     private void sendQueries(QueryPlan.FanOut fanOut, int firstId, int queryCount) {
         for (int id = firstId; id < firstId + queryCount; id++) {
-            QueryRequest request = QueryRequest.createKnn(scripted.dataset.getRow(id), 100);
-            scenario.requireAnswer(cluster.getNode("coordinator-0"), request.withPlan(new QueryPlan(fanOut, null)));
+            scenario.requireAnswer(
+                    cluster.getNode("coordinator-0"), createQuery(id).withPlan(new QueryPlan(fanOut, null)));
         }
     }
 
