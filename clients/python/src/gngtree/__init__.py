@@ -1,5 +1,6 @@
 """Client for gngtree, a distributed cluster tree with exact vector search."""
 
+from ._candidates import Candidate, CandidateList
 from ._client import Client
 from ._dataset import Dataset
 from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, UnavailableError
@@ -11,6 +12,8 @@ __all__ = [
     "ApiError",
     "Build",
     "BuildError",
+    "Candidate",
+    "CandidateList",
     "Client",
     "Dataset",
     "DatasetStatus",

@@ -2,7 +2,7 @@
 
 import operator
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
 
@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ._arrays import round_to_float32
 from ._attributes import AttributeTable, list_attribute_columns, split_table
+from ._candidates import CandidateList, create_vector_request, parse_candidates
 from ._columns import ColumnOptions, bind_queries, bind_rows
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
@@ -179,6 +180,41 @@ class Dataset:
         answers = collect_hits(lambda: iterate_neighbors(self._create_sender(attributes), matrix, k, version_fields))
         return stack_neighbors(answers, (*vectors.shape[:-1], k), _list_names(attributes))
 
+    def find_candidates(
+        self,
+        vectors: ArrayLike,
+        group_by: str | Sequence[str],
+        *,
+        k: int = 1,
+        max_distance: float | None = None,
+        limit: int = 20,
+        include_matches: bool = False,
+        case_id: str | None = None,
+        version: int | None = None,
+        min_version: int | None = None,
+        min_revision: int | None = None,
+    ) -> CandidateList:
+        """Ranks groups of rows, such as persons, by the votes of up to 10,000 vectors, in one request.
+
+        Each vector votes once for each group that has a row among its `k` nearest, within `max_distance`.
+        `group_by` names the attributes that identify a group, or "label". A row without any of them is in no group.
+        """
+        matrix = np.atleast_2d(self._convert_coordinates("vectors", vectors, 1, 2))
+        fields: JsonObject = {
+            "group_by": group_by if isinstance(group_by, str) else _list_names(group_by),
+            "k": operator.index(k),
+            "max_distance": None if max_distance is None or max_distance == np.inf else float(max_distance),
+            "limit": operator.index(limit),
+            "include_matches": bool(include_matches),
+            "case_id": case_id,
+            "version": version,
+            "min_version": min_version,
+            "min_revision": min_revision,
+        }
+        create_request = partial(create_vector_request, matrix, f"{self._path}/candidates")
+        send_query = partial(self._send_with_generation, create_request)
+        return parse_candidates(self._revisions.fetch_answers(self.name, fields, send_query))
+
     def search_radius(
         self,
         vector: ArrayLike,
@@ -311,13 +347,15 @@ class Dataset:
     def _create_sender(self, attributes: str | Sequence[str]) -> QuerySender:
         attribute_field = {"attributes": _list_names(attributes) or None}
         return lambda suffix, fields: self._revisions.fetch_answers(
-            self.name, fields | attribute_field, partial(self._send_with_generation, suffix)
+            self.name,
+            fields | attribute_field,
+            partial(self._send_with_generation, partial(_create_json_request, self._path + suffix)),
         )
 
-    def _send_with_generation(self, suffix: str, fields: JsonObject) -> JsonObject:
+    def _send_with_generation(self, create_request: Callable[[JsonObject], Request], fields: JsonObject) -> JsonObject:
         snapshot = self._generations.get_snapshot()
-        body = encode_json(fields | {"known_generation": snapshot.get_generation(self.name)})
-        reply = self._caller.execute_request(Request("POST", self._path + suffix, body))
+        request = create_request(fields | {"known_generation": snapshot.get_generation(self.name)})
+        reply = self._caller.execute_request(request)
         self._generations.record_reply(self.name, reply.get("answers", [reply])[0]["generation"], snapshot)
         return reply
 
@@ -326,6 +364,10 @@ class Dataset:
         reply = self._caller.execute_request(request)
         self._generations.record_reply(self.name, reply["generation"], snapshot)
         return parse_dataset_status(reply)
+
+
+def _create_json_request(path: str, fields: JsonObject) -> Request:
+    return Request("POST", path, encode_json(fields))
 
 
 def _list_names(names: str | Sequence[str]) -> list[str]:

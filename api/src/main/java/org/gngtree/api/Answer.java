@@ -25,7 +25,8 @@ public record Answer(
         @Nullable Explanation explain,
         @Nullable Long generation,
         @Nullable Long revision,
-        @Nullable String clusterId) {
+        @Nullable String clusterId)
+        implements DatasetAnswer {
 
     /** Creates an answer without labels. */
     public Answer(long version, long[] ids, double @Nullable [] squaredDistances, double elapsedSeconds) {

@@ -13,6 +13,7 @@ public interface ClusterApi
                 BuildApi,
                 ScheduleApi,
                 QueryApi,
+                CandidatesApi,
                 MemberApi,
                 OrphanApi,
                 UpgradeApi,

@@ -27,7 +27,8 @@ public record QueryBatchRequest(
         @Nullable Double timeoutSeconds,
         @Nullable List<String> attributes,
         @Nullable Filter filter,
-        @Nullable String caseId) {
+        @Nullable String caseId)
+        implements CaseRequest {
     public static final int MAX_QUERY_COUNT = 256;
 
     /** The largest sum of k. It bounds the work of a batch. */

@@ -45,7 +45,8 @@ public record QueryRequest(
         @Nullable QueryPlan plan,
         @Nullable List<String> attributes,
         @Nullable Filter filter,
-        @Nullable String caseId) {
+        @Nullable String caseId)
+        implements CaseRequest {
 
     public static QueryRequest createKnn(float[] vector, int k) {
         return create("knn", toDoubles(vector), k, null, null, null, null);

@@ -90,6 +90,7 @@ public final class Main {
         factories.put("build", () -> new BuildCommands(console));
         factories.put("schedule", () -> new ScheduleCommands(console));
         factories.put("query", () -> new QueryCommand.Search(console));
+        factories.put("candidates", () -> new CandidatesCommand(console));
         factories.put("scan", () -> new QueryCommand.Scan(console));
         factories.put("verify", () -> new VerifyCommand(console));
         factories.put("node", () -> new NodeCommands(console));

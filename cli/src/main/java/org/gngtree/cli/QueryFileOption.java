@@ -2,21 +2,15 @@ package org.gngtree.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.query.QueryFile;
-import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
-import org.gngtree.formats.reader.DecoderLimit;
-import org.gngtree.formats.reader.InvalidVectorFileException;
-import org.gngtree.formats.reader.ReadOptions;
-import org.gngtree.formats.storage.InputFile;
-import org.gngtree.formats.storage.LocalFile;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The option that names a file of queries. */
@@ -36,112 +30,21 @@ final class QueryFileOption {
     @Nullable
     Integer k;
 
-    @Option(
-            names = "--query-column",
-            split = ",",
-            paramLabel = "NAME",
-            description = "With --k: the columns that form the vector. Default for HDF5: test.")
-    List<String> vectorColumns = new ArrayList<>();
-
-    @Option(
-            names = "--query-separator",
-            paramLabel = "SEPARATOR",
-            description = "With --k: the field separator of a CSV file. Default: detected.")
-    @Nullable
-    String separator;
-
-    @Option(names = "--query-units-row", description = "With --k: skip one line without numbers below the header.")
-    boolean hasUnitsRow;
-
-    @Option(
-            names = "--query-header",
-            arity = "1",
-            paramLabel = "true|false",
-            description = "With --k: whether a CSV file has a header. Default: detected.")
-    @Nullable
-    Boolean hasHeader;
-
-    @Option(
-            names = "--query-decimal-comma",
-            arity = "1",
-            paramLabel = "true|false",
-            description = "With --k: whether a CSV file writes 1,5 for 1.5. Default: detected.")
-    @Nullable
-    Boolean hasDecimalComma;
-
-    @Option(
-            names = "--query-quotes",
-            arity = "1",
-            paramLabel = "true|false",
-            description = "With --k: whether \" encloses fields in a CSV file.")
-    @Nullable
-    Boolean hasQuotes;
-
-    @Option(
-            names = "--query-normalize",
-            description =
-                    "With --k: scale each query to length 1. Its squared distance to a normalized row is then 2 - 2 cos.")
-    boolean normalizes;
+    @Mixin
+    ProbeFileOptions probeOptions;
 
     /** {@code schemaSupplier} returns the schema of the searched rows, and is called only if the file needs it. */
     List<QueryFile.Line> readQueries(Supplier<DatasetSchema> schemaSupplier, Console console) throws IOException {
         Optional<VectorFormat> format = VectorFormat.findFormat(file.toString());
         if (k != null) {
-            List<String> columns = vectorColumns.isEmpty() && format.equals(Optional.of(VectorFormat.HDF5))
-                    ? List.of("test")
-                    : vectorColumns;
-            try {
-                VectorFiles rows = openVectorFile(columns, schemaSupplier);
-                rows.listMessages().forEach(console::printMessage);
-                return QueryFile.readKnnQueries(file, rows, k);
-            } catch (InvalidVectorFileException exception) {
-                throw new IOException(translateOptionNames(String.valueOf(exception.getMessage())), exception);
-            }
+            return QueryFile.createKnnQueries(file, probeOptions.readVectors(file, schemaSupplier, console), k);
         }
-        if (normalizes) {
+        if (probeOptions.normalizes) {
             throw new IllegalArgumentException("--query-normalize requires --k and a vector file");
         }
         if (VectorFormat.isVectorFile(file.toString()) && !format.equals(Optional.of(VectorFormat.JSON_LINES))) {
             throw new IllegalArgumentException(file + " is a vector file, so --k must give the number of neighbours");
         }
         return QueryFile.readQueries(file);
-    }
-
-    /** A cluster needs a leader to return its schema, so a file is read without it if it has no names, or an option lists them. */
-    private VectorFiles openVectorFile(List<String> columns, Supplier<DatasetSchema> schemaSupplier)
-            throws IOException {
-        List<InputFile> inputs = List.of(LocalFile.describeFile(file));
-        ReadOptions options = ReadOptions.QUERY.toBuilder()
-                .setVectorColumns(columns)
-                .setSeparator(separator)
-                .setHasHeader(hasHeader)
-                .setHasDecimalComma(hasDecimalComma)
-                .setHasQuotes(hasQuotes)
-                .setHasUnitsRow(hasUnitsRow)
-                .setNormalizes(normalizes)
-                .build();
-        if (columns.isEmpty() && needsSchema(inputs, options)) {
-            options = options.withVectorsOf(schemaSupplier.get());
-        }
-        return VectorFiles.open(inputs, options);
-    }
-
-    private static boolean needsSchema(List<InputFile> inputs, ReadOptions options) throws IOException {
-        try {
-            return VectorFiles.proposeSchema(inputs, options, DecoderLimit.HEAP)
-                    .filter(schema -> !schema.vectorColumns().isEmpty())
-                    .isPresent();
-        } catch (InvalidVectorFileException _) {
-            // The schema can resolve the ambiguity. Any other refusal recurs.
-            return true;
-        }
-    }
-
-    /** The readers' advice names the options of an import. */
-    private static String translateOptionNames(String message) {
-        return message.replace(" --vector-column", " --query-column")
-                .replaceAll("pass --column-map .*", "list the columns in the dataset's order with --query-column")
-                .replace(", --label-column or --ignore-column", "")
-                .replaceAll(" --(header|separator|decimal-comma|quotes|units-row|normalize)\\b", " --query-$1");
     }
 }

@@ -1,11 +1,15 @@
 package org.gngtree.client;
 
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +59,38 @@ record ApiCall(
     ApiCall withJson(Object value) {
         byte[] json = ApiJson.MAPPER.writeValueAsBytes(value);
         return withBody(new Body("application/json", json, json.length));
+    }
+
+    /** Sets a binary body: {@code fields} as one line of JSON, then {@code vectors} as in a .fbin file. */
+    ApiCall withVectors(Object fields, float @Nullable [][] vectors) {
+        if (vectors == null || vectors.length == 0) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "at least one vector is required");
+        }
+        byte[] json = ApiJson.MAPPER.writeValueAsBytes(fields);
+        int dimension = vectors[0].length;
+        long size = json.length + 1 + 2L * Integer.BYTES + (long) vectors.length * dimension * Float.BYTES;
+        if (size > CandidatesRequest.MAX_BODY_BYTES) {
+            throw new ApiException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    vectors.length + " vectors of dimension " + dimension + " exceed the limit of "
+                            + CandidatesRequest.MAX_BODY_BYTES + " bytes per request");
+        }
+        ByteBuffer bytes = ByteBuffer.allocate((int) size).order(ByteOrder.LITTLE_ENDIAN);
+        FloatBuffer values = bytes.put(json)
+                .put((byte) '\n')
+                .putInt(vectors.length)
+                .putInt(dimension)
+                .asFloatBuffer();
+        for (int index = 0; index < vectors.length; index++) {
+            if (vectors[index].length != dimension) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST,
+                        "vectors[" + index + "] has dimension " + vectors[index].length + ", but vectors[0] has "
+                                + dimension);
+            }
+            values.put(vectors[index]);
+        }
+        return withBody(new Body("application/octet-stream", bytes.array(), bytes.capacity()));
     }
 
     ApiCall withBody(Body newBody) {

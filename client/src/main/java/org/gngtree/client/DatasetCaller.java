@@ -3,6 +3,8 @@ package org.gngtree.client;
 import java.util.List;
 import java.util.function.Function;
 import org.gngtree.api.Answer;
+import org.gngtree.api.CandidateList;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -74,6 +76,24 @@ final class DatasetCaller {
                 reply -> reply.answers().get(0).generation());
         var requested = new KnownRevisions.Bound(request.minRevision(), request.knownClusterId());
         return revisions.fetchAnswers(dataset, requested, sender.andThen(AnswerList::answers));
+    }
+
+    CandidateList fetchCandidates(String dataset, ApiCall call, CandidatesRequest request) {
+        Function<KnownRevisions.Bound, List<CandidateList>> sender = bound -> List.of(readDataset(
+                dataset,
+                request.knownGeneration(),
+                known -> call.withVectors(
+                        request.toBuilder()
+                                .setVectors(null)
+                                .setKnownGeneration(known)
+                                .setMinRevision(bound.revision())
+                                .setKnownClusterId(bound.clusterId())
+                                .build(),
+                        request.vectors()),
+                CandidateList.class,
+                CandidateList::generation));
+        var requested = new KnownRevisions.Bound(request.minRevision(), request.knownClusterId());
+        return revisions.fetchAnswers(dataset, requested, sender).get(0);
     }
 
     StoredRow fetchRow(String dataset, ApiCall call, @Nullable Long knownGeneration) {

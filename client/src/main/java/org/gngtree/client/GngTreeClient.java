@@ -25,6 +25,7 @@ public final class GngTreeClient
                 VectorFileCalls,
                 UpgradeCalls,
                 QueryCalls,
+                CandidatesCalls,
                 MemberCalls,
                 RecoveryCalls,
                 OrphanCalls,

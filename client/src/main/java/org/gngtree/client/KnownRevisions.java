@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetAnswer;
 import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +31,11 @@ final class KnownRevisions {
      * Calls {@code sender} with the greater of {@code requested} and the revision known from the cluster that answered last. If
      * another cluster answers, it has ignored that bound, so the call is repeated if the bound for that cluster is not met.
      */
-    List<Answer> fetchAnswers(String dataset, Bound requested, Function<Bound, List<Answer>> sender) {
+    <T extends DatasetAnswer> List<T> fetchAnswers(String dataset, Bound requested, Function<Bound, List<T>> sender) {
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
             String expectedClusterId = lastClusterId;
             Bound bound = selectBound(expectedClusterId, dataset, requested);
-            List<Answer> answers = sender.apply(bound);
+            List<T> answers = sender.apply(bound);
             String clusterId = answers.get(0).clusterId();
             Long revision = answers.get(0).revision();
             if (clusterId == null || revision == null) {

@@ -5,14 +5,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cli.console.CommandFailure;
-import org.gngtree.formats.VectorFiles;
 import org.gngtree.server.config.JsonErrors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -25,7 +23,7 @@ import tools.jackson.databind.ObjectReader;
  * The JSON parser itself accepts byte order marks, UTF-16, CRLF and blank lines.
  */
 public final class QueryFile {
-    private static final int BLOCK_ROW_COUNT = 1024;
+
     private static final String STANDARD_INPUT = "-";
     private static final ObjectReader READER =
             ApiJson.MAPPER.readerFor(QueryRequest.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -57,16 +55,12 @@ public final class QueryFile {
         }
     }
 
-    /** Returns one kNN query for each of the {@code rows} of the vector file {@code file}. */
-    public static List<Line> readKnnQueries(Path file, VectorFiles rows, int k) throws IOException {
-        int dimension = rows.getDimension();
+    /** Returns one kNN query for each of the {@code vectors} of {@code file}. */
+    public static List<Line> createKnnQueries(Path file, float[][] vectors, int k) {
         List<Line> lines = new ArrayList<>();
-        rows.readBlocks(BLOCK_ROW_COUNT, block -> {
-            for (int index = 0; index < block.getRowCount(); index++) {
-                float[] vector = Arrays.copyOfRange(block.getValues(), index * dimension, (index + 1) * dimension);
-                lines.add(new Line(file + " row " + lines.size(), QueryRequest.createKnn(vector, k)));
-            }
-        });
+        for (float[] vector : vectors) {
+            lines.add(new Line(file + " row " + lines.size(), QueryRequest.createKnn(vector, k)));
+        }
         return lines;
     }
 

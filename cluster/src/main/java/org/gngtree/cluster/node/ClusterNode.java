@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.build.ManifestRebuilder;
+import org.gngtree.cluster.candidates.CandidateService;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.column.ColumnFileStore;
@@ -144,10 +145,12 @@ public final class ClusterNode {
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
         adoption = new ClusterAdoption(node, log);
         queryCounters = new QueryCounters(self.name());
+        QueryService queries = new QueryService(node, catalogReader, manifests, rows.getInputRows());
         api = CompositeApi.combineImplementations(
                 new NodeImportApi(
                         node, IngestServices.create(node, store, replicator, columnStore, runtime.importSources())),
-                new NodeQueryApi(new QueryService(node, catalogReader, manifests, rows.getInputRows())),
+                new NodeQueryApi(queries),
+                new CandidateService(node, queries),
                 new NodeDatasetApi(
                         node,
                         new VersionVerifier(node, store, manifests, rows.getInputRows()),

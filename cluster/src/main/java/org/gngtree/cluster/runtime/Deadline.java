@@ -21,6 +21,7 @@ public final class Deadline implements AutoCloseable {
     private final CompletableFuture<Void> timer;
     private final CompletableFuture<Void> expiry = new CompletableFuture<>();
     private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
     private volatile CompletableFuture<Void> connectionTimer = CompletableFuture.completedFuture(null);
 
     public Deadline(Scheduler scheduler, Duration timeout, ErrorCode errorCode) {
@@ -38,13 +39,18 @@ public final class Deadline implements AutoCloseable {
      * timeout that the client chose is not retryable.
      */
     public static Deadline start(Scheduler scheduler, @Nullable Double timeoutSeconds) {
+        return start(scheduler, timeoutSeconds, MAX_TIMEOUT);
+    }
+
+    /** The same for a request whose default and longest timeout is {@code maxTimeout}. */
+    public static Deadline start(Scheduler scheduler, @Nullable Double timeoutSeconds, Duration maxTimeout) {
         if (timeoutSeconds == null) {
-            return new Deadline(scheduler, MAX_TIMEOUT, ErrorCode.UNAVAILABLE);
+            return new Deadline(scheduler, maxTimeout, ErrorCode.UNAVAILABLE);
         }
-        if (!(timeoutSeconds > 0 && timeoutSeconds <= MAX_TIMEOUT.toSeconds())) {
+        if (!(timeoutSeconds > 0 && timeoutSeconds <= maxTimeout.toSeconds())) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,
-                    "timeout_seconds must be above 0 and at most " + MAX_TIMEOUT.toSeconds() + ", got "
+                    "timeout_seconds must be above 0 and at most " + maxTimeout.toSeconds() + ", got "
                             + timeoutSeconds);
         }
         return new Deadline(scheduler, Duration.ofNanos((long) (timeoutSeconds * 1e9)), ErrorCode.DEADLINE_EXCEEDED);
@@ -111,6 +117,11 @@ public final class Deadline implements AutoCloseable {
         return expiry;
     }
 
+    /** Returns a future that {@link #close} completes. */
+    public CompletableFuture<Boolean> getClosure() {
+        return closure;
+    }
+
     public void checkNotExpired() {
         if (cancellation.isDone()) {
             throw RequestContext.createDisconnectError();
@@ -131,6 +142,7 @@ public final class Deadline implements AutoCloseable {
     public void close() {
         timer.cancel(false);
         connectionTimer.cancel(false);
+        closure.complete(true);
     }
 
     private ApiException createError() {

@@ -2,8 +2,8 @@ package org.gngtree.core.tree;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.gngtree.core.data.Buffers;
+import org.gngtree.core.data.Sha256;
 import org.gngtree.core.gng.Splitter;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +59,9 @@ public final class TreeHash {
     }
 
     private static MessageDigest createDigest(byte tag) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            digest.update(tag);
-            return digest;
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("the Java platform requires SHA-256", e);
-        }
+        MessageDigest digest = Sha256.createDigest();
+        digest.update(tag);
+        return digest;
     }
 
     /** The hashes of the children of one node. */

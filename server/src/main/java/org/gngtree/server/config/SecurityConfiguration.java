@@ -1,12 +1,11 @@
 package org.gngtree.server.config;
 
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import org.gngtree.core.data.Sha256;
 
 /**
  * The SHA-256 hashes of the accepted API tokens, in hexadecimal. Several hashes per role allow token rotation. A token
@@ -24,12 +23,7 @@ public record SecurityConfiguration(List<String> adminTokenHashes, List<String> 
     }
 
     public static String hashToken(String token) {
-        try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JDK has no SHA-256 implementation", exception);
-        }
+        return HexFormat.of().formatHex(Sha256.createDigest().digest(token.getBytes(StandardCharsets.UTF_8)));
     }
 
     /** The prefix identifies a leaked token and keeps it from being parsed as a command line option. */

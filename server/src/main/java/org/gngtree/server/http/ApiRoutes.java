@@ -15,6 +15,7 @@ final class ApiRoutes {
                         BuildRoutes.createRoutes(api),
                         ScheduleRoutes.createRoutes(api),
                         QueryRoutes.createRoutes(api),
+                        CandidatesRoutes.createRoutes(api),
                         OrphanRoutes.createRoutes(api),
                         UpgradeRoutes.createRoutes(api),
                         RecoveryRoutes.createRoutes(api),

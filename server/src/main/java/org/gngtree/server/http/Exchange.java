@@ -26,7 +26,7 @@ interface Exchange {
     @Nullable
     String getIdempotencyKey();
 
-    /** Parses the body as JSON whatever its Content-Type. An empty body is equivalent to an empty object. */
+    /** Parses the body as JSON whatever its Content-Type, unless the type has the binary form of {@link VectorBody}. An empty body is equivalent to an empty object. */
     default <T> T readJson(Class<T> type) {
         return readJson(type, ApiLimits.MAX_JSON_BYTES);
     }

@@ -35,6 +35,11 @@ final class HttpExchange implements Exchange {
         return parameters;
     }
 
+    @Nullable
+    CaseEvidence getEvidence() {
+        return admittedBody == null ? null : admittedBody.getEvidence();
+    }
+
     InputStream getBody() {
         return body;
     }

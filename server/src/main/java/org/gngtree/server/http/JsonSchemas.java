@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.Candidate;
 import org.gngtree.api.Filter;
+import org.gngtree.api.GroupBy;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -59,6 +61,10 @@ final class JsonSchemas {
         if (rawType == Filter.class) {
             return schema.put("type", "object").put("additionalProperties", true);
         }
+        if (rawType == GroupBy.class) {
+            schema.putArray("type").add("string").add("array");
+            return schema.set("items", createSchema(String.class));
+        }
         if (rawType.isArray()) {
             return schema.put("type", "array").set("items", createSchema(rawType.getComponentType()));
         }
@@ -86,7 +92,15 @@ final class JsonSchemas {
         ArrayNode requiredFields = schema.putArray("required");
         for (RecordComponent component : type.getRecordComponents()) {
             String field = component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
-            properties.set(field, createSchema(component.getGenericType()));
+            ObjectNode property = createSchema(component.getGenericType());
+            if (type == Candidate.class && component.getType() == Object.class) {
+                property.set("items", property.deepCopy())
+                        .putArray("type")
+                        .add("string")
+                        .add("integer")
+                        .add("array");
+            }
+            properties.set(field, property);
             if (!component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
                 requiredFields.add(field);
             }

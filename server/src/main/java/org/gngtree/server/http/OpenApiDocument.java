@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Set;
 import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.Problem;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -71,6 +72,16 @@ final class OpenApiDocument {
                     schemas.createSchema(String.class).put("format", "binary"));
         } else if (bodyType != null) {
             setContent(operation.putObject("requestBody"), Route.JSON, schemas.createSchema(bodyType));
+        }
+        if (bodyType == CandidatesRequest.class) {
+            operation
+                    .withObject("/requestBody/content")
+                    .putObject(Route.BINARY)
+                    .set(
+                            "schema",
+                            schemas.createSchema(String.class)
+                                    .put("format", "binary")
+                                    .put("description", VectorBody.BINARY_LAYOUT));
         }
         if (route.contentType().equals(Route.BINARY)) {
             setContent(

@@ -6,9 +6,12 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.column.PackedStringList;
@@ -59,12 +62,22 @@ final class RequestBody {
     private final InputStream input;
     private final RequestMemory memory;
     private final ClientPace pace;
+    private final boolean isBinary;
+    private @Nullable CaseEvidence evidence;
 
     RequestBody(Request request, InputStream input, RequestMemory memory, ClientPace pace) {
         this.contentLength = request.getLength();
+        this.isBinary = Route.BINARY.equalsIgnoreCase(
+                HttpField.stripParameters(request.getHeaders().get(HttpHeader.CONTENT_TYPE)));
         this.input = input;
         this.memory = memory;
         this.pace = pace;
+    }
+
+    /** Returns null unless a request that needs it has been parsed. */
+    @Nullable
+    CaseEvidence getEvidence() {
+        return evidence;
     }
 
     byte[] readBytes(int limitBytes) {
@@ -91,7 +104,7 @@ final class RequestBody {
             T value = type == ChunkColumns.class
                     ? LABEL_MAPPER.readValue(
                             openStream(limitBytes, LABEL_COPY_COUNT, UPLOAD_WAIT, new UnescapedSize()), type)
-                    : parseJson(readBytes(limitBytes, RequestMemory.MAX_WAIT), type);
+                    : parseRequest(readBytes(limitBytes, RequestMemory.MAX_WAIT), type);
             if (value == null) {
                 throw createInvalid("the document must be a JSON object, not null", null);
             }
@@ -106,6 +119,23 @@ final class RequestBody {
                             : JsonErrors.describeError(exception),
                     exception);
         }
+    }
+
+    private <T> @Nullable T parseRequest(byte[] body, Class<T> type) {
+        T request = type == CandidatesRequest.class ? type.cast(parseCandidatesRequest(body)) : parseJson(body, type);
+        evidence = request == null ? null : CaseEvidence.fromRequest(request, body);
+        return request;
+    }
+
+    private @Nullable CandidatesRequest parseCandidatesRequest(byte[] body) {
+        VectorBody parts = isBinary ? VectorBody.parseBinary(body, memory) : VectorBody.parseJson(body, memory);
+        CandidatesRequest request = parseJson(parts.otherFields(), CandidatesRequest.class);
+        if (request != null && request.vectors() != null) {
+            throw createInvalid("the JSON line of a binary body must not have the field 'vectors'", null);
+        }
+        return request == null
+                ? null
+                : request.toBuilder().setVectors(parts.vectors()).build();
     }
 
     private <T> @Nullable T parseJson(byte[] json, Class<T> type) {

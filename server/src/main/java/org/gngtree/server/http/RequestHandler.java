@@ -82,7 +82,7 @@ final class RequestHandler extends Handler.Abstract {
     private void serveRoute(Route route, HttpExchange exchange, Response response, Callback callback) {
         Request request = response.getRequest();
         AccessControl.Caller caller = accessControl.identifyCaller(request);
-        var call = new RequestMonitor.Call(route, caller, request, exchange.getParameters());
+        var call = new RequestMonitor.Call(route, caller, request, exchange);
         try {
             accessControl.checkAccess(request, caller, route.role());
             exchange.parseQueryParameters(route.queryParameters());

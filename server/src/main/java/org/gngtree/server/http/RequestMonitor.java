@@ -2,7 +2,6 @@ package org.gngtree.server.http;
 
 import java.time.Instant;
 import java.util.Locale;
-import java.util.Map;
 import java.util.UUID;
 import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ErrorCode;
@@ -52,8 +51,10 @@ final class RequestMonitor {
             return;
         }
         addEntry(category, call, code == null ? route.successStatus() : code.getHttpStatus(), code, result);
+        CaseEvidence evidence = call.exchange.getEvidence();
+        boolean hasCaseId = evidence != null && evidence.caseId() != null;
         // An upload changes nothing visible until its import is committed, and a refusal under overload must not wait.
-        if (category == AuditLog.Category.CHANGES
+        if ((category == AuditLog.Category.CHANGES || hasCaseId)
                 && route.loadClass() != Route.LoadClass.UPLOAD
                 && code != ErrorCode.OVERLOADED) {
             monitors.auditLog().flushEntries(category);
@@ -66,6 +67,7 @@ final class RequestMonitor {
             @Nullable Integer status,
             @Nullable ErrorCode code,
             @Nullable Object result) {
+        CaseEvidence evidence = call.exchange.getEvidence();
         monitors.auditLog()
                 .addEntry(
                         category,
@@ -77,11 +79,14 @@ final class RequestMonitor {
                                 Request.getRemoteAddr(call.request),
                                 call.route.method(),
                                 call.route.path(),
-                                call.parameters,
+                                call.exchange.getParameters(),
                                 status,
                                 code,
                                 AuditEntry.Result.summarizeResult(result),
-                                call.attemptId));
+                                call.attemptId,
+                                evidence == null ? null : evidence.caseId(),
+                                evidence == null ? null : evidence.requestDigest(),
+                                evidence == null || result == null ? null : CaseEvidence.digestAnswer(result)));
     }
 
     /** Returns null for a read of status, which monitors poll. */
@@ -102,14 +107,14 @@ final class RequestMonitor {
         private final Route route;
         private final AccessControl.Caller caller;
         private final Request request;
-        private final Map<String, String> parameters;
+        private final HttpExchange exchange;
         private @Nullable UUID attemptId;
 
-        Call(Route route, AccessControl.Caller caller, Request request, Map<String, String> parameters) {
+        Call(Route route, AccessControl.Caller caller, Request request, HttpExchange exchange) {
             this.route = route;
             this.caller = caller;
             this.request = request;
-            this.parameters = parameters;
+            this.exchange = exchange;
         }
     }
 }

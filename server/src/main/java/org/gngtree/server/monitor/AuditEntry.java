@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.CandidateList;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param status null for an attempt
  * @param code null for a success
  * @param attemptId shared by the two entries of a change
+ * @param requestDigest the SHA-256 hash of the body of a candidates request or of a query with a {@code caseId}
+ * @param answerDigest the same for the body of its successful response
  */
 public record AuditEntry(
         int formatVersion,
@@ -34,7 +37,10 @@ public record AuditEntry(
         @Nullable Integer status,
         @Nullable ErrorCode code,
         @Nullable Result result,
-        @Nullable UUID attemptId) {
+        @Nullable UUID attemptId,
+        @Nullable String caseId,
+        @Nullable String requestDigest,
+        @Nullable String answerDigest) {
     public static final int FORMAT_VERSION = 1;
 
     /** What a request created or read. */
@@ -48,6 +54,9 @@ public record AuditEntry(
         public static @Nullable Result summarizeResult(@Nullable Object reply) {
             return switch (reply) {
                 case Answer answer -> new Result(null, null, null, answer.version(), (long) answer.ids().length);
+                case CandidateList list ->
+                    new Result(null, null, null, list.version(), (long)
+                            list.candidates().size());
                 case BuildStatus build -> new Result(build.id(), null, build.dataset(), build.version(), null);
                 case ImportSession session -> new Result(null, session.id(), null, null, null);
                 case DatasetStatus dataset -> new Result(null, null, dataset.name(), null, null);

@@ -23,6 +23,7 @@ class AccessControlTest {
     private static final Set<String> QUERY_ROLE_ROUTES = Set.of(
             "POST /v1/datasets/1/query",
             "POST /v1/datasets/1/query-batch",
+            "POST /v1/datasets/1/candidates",
             "GET /v1/datasets/1/rows/1",
             "GET /v1/datasets",
             "GET /v1/datasets/1",

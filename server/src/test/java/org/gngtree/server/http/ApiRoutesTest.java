@@ -74,6 +74,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/query | {"type":"knn","vector":[1],"min_version":2} | 200 | runQuery["d",{"type":"knn","vector":[1.0],"min_version":2}]
                     POST /v1/datasets/d/query-batch | {"queries":[{"k":1}],"version":2} | 200 | runQueryBatch["d",{"queries":[{"k":1}],"version":2}]
                     POST /v1/datasets/d/scan-batch | {"queries":[{"k":1}],"version":2} | 200 | runScanBatch["d",{"queries":[{"k":1}],"version":2}]
+                    POST /v1/datasets/d/candidates | {"group_by":["a"],"vectors":[[1,0.5]]} | 200 | findCandidates["d",{"vectors":[[1.0,0.5]],"group_by":["a"]}]
                     GET /v1/datasets/d/rows/7 | '' | 200 | getRow["d",7,null]
                     GET /v1/datasets/d/rows/7?known_generation=4 | '' | 200 | getRow["d",7,4]
                     POST /v1/datasets/d/scan | {"type":"box"} | 200 | runScan["d",{"type":"box"}]

@@ -102,7 +102,21 @@ class AuditLogTest {
 
     private static AuditEntry createEntry(int status) {
         return new AuditEntry(
-                1, Instant.EPOCH, null, "admin", "127.0.0.1", "POST", "/", Map.of(), status, null, null, null);
+                1,
+                Instant.EPOCH,
+                null,
+                "admin",
+                "127.0.0.1",
+                "POST",
+                "/",
+                Map.of(),
+                status,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     private List<Integer> readStatuses(String fileName) throws IOException {

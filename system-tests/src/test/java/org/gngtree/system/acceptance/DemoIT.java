@@ -6,7 +6,7 @@ import org.gngtree.system.harness.Cli;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** The first command of the README. */
+/** The demo of the README. */
 class DemoIT {
     @Test
     void answersEqualFullScan() throws Exception {

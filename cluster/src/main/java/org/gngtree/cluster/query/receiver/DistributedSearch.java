@@ -1,11 +1,11 @@
 package org.gngtree.cluster.query.receiver;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryPlan;
@@ -42,7 +42,10 @@ final class DistributedSearch {
     private final Deadline deadline;
     private final ShardQueryDispatcher dispatcher;
     private final long version;
-    private final QueryAdmission admission;
+
+    /** Runs the steps that use the interactive connections, once they are admitted. */
+    private final Consumer<Runnable> admitter;
+
     private final RequestMemory memory;
     private final List<QueryProgress> queries = new ArrayList<>();
 
@@ -51,30 +54,23 @@ final class DistributedSearch {
             Deadline deadline,
             ShardQueryDispatcher dispatcher,
             long version,
-            QueryAdmission admission,
+            Consumer<Runnable> admitter,
             RequestMemory memory) {
         this.deadline = deadline;
         this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.version = version;
-        this.admission = admission;
+        this.admitter = admitter;
         this.memory = memory;
     }
 
-    /** Returns the complete result of each query over the {@code rowCount} rows of the version. */
-    List<QueryProgress> searchQueries(ShardRouter router, long rowCount, List<Query> requested, QueryPlan plan) {
+    /** Returns the complete result of each query over the {@code rowCount} rows of the version. No kNN hit exceeds {@code bound}. */
+    List<QueryProgress> searchQueries(
+            ShardRouter router, long rowCount, List<Query> requested, double bound, QueryPlan plan) {
         List<Query> knnQueries = new ArrayList<>(requested);
         knnQueries.removeIf(query -> !(query instanceof Query.Knn));
         reserveAnswers(knnQueries, rowCount);
-        Runnable interactiveSteps = () -> runInteractiveSteps(router, requested, plan);
-        // The other half of the timeout remains for the search.
-        Duration maxWait =
-                Duration.ofNanos(Math.min(QueryAdmission.MAX_WAIT.toNanos(), deadline.getRemainingNanos() / 2));
-        if (knnQueries.size() == requested.size()) {
-            admission.runKnnSearch(maxWait, deadline, interactiveSteps);
-        } else {
-            admission.runInteractiveSearch(maxWait, deadline, interactiveSteps);
-        }
+        admitter.accept(() -> runInteractiveSteps(router, requested, bound, plan));
         for (List<QueryProgress> group : groupDeferredQueries()) {
             reserveAnswers(group.stream().map(QueryProgress::getQuery).toList(), rowCount);
             deadline.runWithDeadline(() -> {
@@ -109,11 +105,11 @@ final class DistributedSearch {
                 HitAccumulator.estimateBytes(answered, rowCount), deadline.limitWait(RequestMemory.MAX_WAIT));
     }
 
-    private void runInteractiveSteps(ShardRouter router, List<Query> requested, QueryPlan plan) {
+    private void runInteractiveSteps(ShardRouter router, List<Query> requested, double bound, QueryPlan plan) {
         List<ShardQuery> shardQueries = new ArrayList<>();
         for (Query query : requested) {
-            queries.add(new QueryProgress(query, memory));
-            shardQueries.add(new ShardQuery(query, Double.POSITIVE_INFINITY, router.selectSeedShards(query)));
+            queries.add(new QueryProgress(query, bound, dispatcher, memory));
+            shardQueries.add(new ShardQuery(query, bound, router.selectSeedShards(query)));
         }
         dispatcher.runQueries(
                 "seed",

@@ -15,6 +15,8 @@ import org.gngtree.core.search.ShardRouter;
 /** What the receiving node knows of one query's answer so far. Used by one thread at a time. */
 final class QueryProgress {
     private final Query query;
+    private final double initialBound;
+    private final ShardQueryDispatcher dispatcher;
     private final HitAccumulator accumulator;
     private final SearchCounts counts = new SearchCounts();
 
@@ -24,7 +26,9 @@ final class QueryProgress {
     /** The hits that workers had found in the deferred shards when they cancelled. */
     private long deferredHitCount;
 
-    QueryProgress(Query query, RequestMemory memory) {
+    QueryProgress(Query query, double initialBound, ShardQueryDispatcher dispatcher, RequestMemory memory) {
+        this.initialBound = initialBound;
+        this.dispatcher = dispatcher;
         this.query = query;
         this.accumulator = new HitAccumulator(query, memory);
     }
@@ -48,7 +52,7 @@ final class QueryProgress {
 
     /** Returns the shard query for the shards that are not searched yet and that the hits so far do not exclude. */
     ShardQuery createRemainingShardQuery(ShardRouter router) {
-        double bound = getHits().getBound(query);
+        double bound = Math.min(initialBound, getHits().getBound(query));
         BitSet shards = router.selectShards(query, bound);
         shards.andNot(searchedShards);
         return new ShardQuery(query, bound, shards);
@@ -79,7 +83,7 @@ final class QueryProgress {
         return accumulator.getHits();
     }
 
-    Explanation createExplanation(long versionRowCount, ShardQueryDispatcher dispatcher) {
+    Explanation createExplanation(long versionRowCount) {
         return new Explanation(
                 Math.max(0, versionRowCount - counts.getFilteredRowCount()),
                 counts.getFilteredRowCount(),

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -40,6 +39,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +150,7 @@ public final class QueryService {
         long startNanoTime = node.scheduler().getNanoTime();
         List<Query> queries = QueryParser.parseQueries(requests);
         Snapshot snapshot = takeSnapshot(dataset, requests.getFirst());
-        checkDimensions(snapshot, dataset, queries);
+        checkDimensions(snapshot, dataset, queries, "queries");
         List<AttributeDefinition> attributes = resolveAttributes(snapshot.catalog(), dataset, requests.getFirst());
         List<Hits> hits = InputScan.scanInput(node, snapshot, queries, memory);
         try (Deadline deadline = Deadline.start(node.scheduler(), null)) {
@@ -167,54 +167,62 @@ public final class QueryService {
     private List<Answer> answerInTime(String dataset, List<QueryRequest> requests, RequestMemory memory) {
         long startNanoTime = node.scheduler().getNanoTime();
         QueryRequest first = requests.getFirst();
-        connectionWarmer.recordUse();
-        CompletableFuture<Boolean> queryEnd = new CompletableFuture<>();
         try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())
                 .cancelOnDisconnect(RequestContext.getCurrent())) {
             List<Query> queries = QueryParser.parseQueries(requests);
-            Snapshot snapshot = findLocalSnapshot(dataset, first)
-                    .orElseGet(() -> deadline.runWithDeadline(() -> takeSnapshot(dataset, first)));
-            checkDimensions(snapshot, dataset, queries);
+            SnapshotSearch search = openSearch(dataset, first, queries, "queries", deadline);
+            Snapshot snapshot = search.getSnapshot();
             List<AttributeDefinition> attributes = resolveAttributes(snapshot.catalog(), dataset, first);
-            SnapshotKey snapshotKey = snapshot.createKey();
-            BuildKey build = snapshotKey.build();
-            ManifestCache.LoadedManifest loaded = manifests
-                    .findManifest(build)
-                    .orElseGet(() -> deadline.runWithDeadline(() ->
-                            manifests.getManifest(snapshot.catalog(), build.id(), Deadline.MAX_TIMEOUT, queryEnd)));
-            ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
-                    node,
-                    routes,
-                    snapshot.catalog(),
-                    snapshotKey,
-                    FilterParser.parseFilter(
-                            first.filter(),
-                            snapshot.catalog().requireDataset(dataset).getSchema()),
-                    nextRequestId.getAndIncrement(),
-                    deadline,
-                    memory);
-            List<QueryProgress> results = new DistributedSearch(
-                            node.scheduler(),
-                            deadline,
-                            dispatcher,
-                            snapshot.version().number(),
-                            queries.size() > 1 ? batchAdmission : admission,
-                            memory)
-                    .searchQueries(
-                            loaded.router(),
-                            loaded.manifest().getRowCount(),
-                            queries,
-                            Objects.requireNonNullElse(first.plan(), QueryPlan.DEFAULT));
-            IntFunction<@Nullable Explanation> explainer = index -> Objects.requireNonNullElse(
-                            requests.get(index).explain(), false)
-                    ? results.get(index).createExplanation(loaded.manifest().getRowCount(), dispatcher)
-                    : null;
+            List<QueryProgress> results =
+                    search.searchQueries(queries, Objects.requireNonNullElse(first.plan(), QueryPlan.DEFAULT), memory);
+            IntFunction<@Nullable Explanation> explainer =
+                    index -> Objects.requireNonNullElse(requests.get(index).explain(), false)
+                            ? results.get(index).createExplanation(search.getRowCount())
+                            : null;
             List<Hits> hits = new ArrayList<>();
             results.forEach(result -> hits.add(result.getHits()));
             return createAnswers(snapshot, attributes, hits, explainer, deadline, memory, startNanoTime);
-        } finally {
-            queryEnd.complete(true);
         }
+    }
+
+    /**
+     * Selects the snapshot that {@code scope} names, and loads its manifest, which is counted until {@code deadline} is closed.
+     *
+     * @param fieldName the request's name for {@code queries}, whose dimensions are checked
+     */
+    public SnapshotSearch openSearch(
+            String dataset, QueryRequest scope, List<Query> queries, String fieldName, Deadline deadline) {
+        connectionWarmer.recordUse();
+        Snapshot snapshot = findLocalSnapshot(dataset, scope)
+                .orElseGet(() -> deadline.runWithDeadline(() -> takeSnapshot(dataset, scope)));
+        checkDimensions(snapshot, dataset, queries, fieldName);
+        RowFilter filter = FilterParser.parseFilter(
+                scope.filter(), snapshot.catalog().requireDataset(dataset).getSchema());
+        SnapshotKey snapshotKey = snapshot.createKey();
+        BuildKey build = snapshotKey.build();
+        ManifestCache.LoadedManifest manifest = manifests
+                .findManifest(build)
+                .orElseGet(() -> deadline.runWithDeadline(() -> manifests.getManifest(
+                        snapshot.catalog(), build.id(), Deadline.MAX_TIMEOUT, deadline.getClosure())));
+        return new SnapshotSearch(
+                node.scheduler(),
+                snapshot,
+                manifest,
+                deadline,
+                queries.size() > 1 ? batchAdmission : admission,
+                memory -> new ShardQueryDispatcher(
+                        node,
+                        routes,
+                        snapshot.catalog(),
+                        snapshotKey,
+                        filter,
+                        nextRequestId.getAndIncrement(),
+                        deadline,
+                        memory));
+    }
+
+    public ColumnLookup getColumnLookup() {
+        return columns;
     }
 
     private static List<AttributeDefinition> resolveAttributes(Catalog catalog, String dataset, QueryRequest request) {
@@ -269,13 +277,13 @@ public final class QueryService {
                 dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request));
     }
 
-    private static void checkDimensions(Snapshot snapshot, String dataset, List<Query> queries) {
+    private static void checkDimensions(Snapshot snapshot, String dataset, List<Query> queries, String fieldName) {
         int dimension = snapshot.catalog().requireDataset(dataset).dimension();
         for (int index = 0; index < queries.size(); index++) {
             if (queries.get(index).getDimension() != dimension) {
                 throw new ApiException(
                         ErrorCode.INVALID_REQUEST,
-                        (queries.size() == 1 ? "the query" : "queries[" + index + "]") + " has dimension "
+                        (queries.size() == 1 ? "the query" : fieldName + "[" + index + "]") + " has dimension "
                                 + queries.get(index).getDimension() + ", but dataset '" + dataset + "' has dimension "
                                 + dimension);
             }

@@ -338,7 +338,8 @@ final class ShardQueryDispatcher {
         callCount++;
         long requestBytes = ShardQuery.estimateBytes(sentQueries);
         memory.addBytes(requestBytes);
-        return sender.apply(new SearchRequest(snapshot, requestId, deadline.getRemainingNanos(), filter, sentQueries))
+        long timeoutNanos = deadline.limitWait(Deadline.MAX_TIMEOUT).toNanos();
+        return sender.apply(new SearchRequest(snapshot, requestId, timeoutNanos, filter, sentQueries))
                 .whenComplete((_, _) -> memory.removeBytes(requestBytes))
                 .thenApply(reply -> {
                     deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));

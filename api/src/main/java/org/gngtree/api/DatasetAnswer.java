@@ -1,0 +1,15 @@
+package org.gngtree.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** The state of the dataset that answered a request. See {@link Answer}. */
+public interface DatasetAnswer {
+    @Nullable
+    Long generation();
+
+    @Nullable
+    Long revision();
+
+    @Nullable
+    String clusterId();
+}
