@@ -247,7 +247,8 @@ def write_parquet(generator):
         extra_columns.append(("examiner", pa.array([{"id": "other", "x0": 0.5, "embedding": 1.5}] * row_count)))
         extra_columns.append(("marks", pa.array([[{"id": "first"}, {"id": "second"}]] * row_count)))
         extra_columns.append(("scores", pa.array([[("blur", 0.5)]] * row_count, pa.map_(pa.string(), pa.float64()))))
-        if len(names) > 1 or not pa.types.is_nested(columns[0][1].type) or generator.choose_flag("selected"):
+        is_list = len(names) == 1 and pa.types.is_nested(columns[0][1].type)
+        if not is_list or generator.choose_flag("selected") or names[0] not in ("vector", "embedding"):
             generator.case.vector_columns = names
     for column in extra_columns:
         columns.insert(generator.random.randint(0, len(columns)), column)

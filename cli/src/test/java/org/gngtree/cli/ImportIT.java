@@ -224,7 +224,8 @@ class ImportIT {
 
         assertThat(importLastRow("c,0.0")).isZero();
         assertThat(importLastRow("d,0.0")).isZero();
-        assertThat(importLastRow("c,0.5")).isEqualTo(3);
+        assertThatThrownBy(() -> importLastRow("c,0.5")).hasMessageContaining("--vector-column");
+        assertThat(importLastRow("c,0.5", "--vector-column=x")).isEqualTo(3);
     }
 
     @Test
@@ -259,7 +260,7 @@ class ImportIT {
 
     @Test
     void allImportsOfADatasetAreNormalizedOrNone() throws IOException {
-        Path file = Files.writeString(shared.resolve("long.csv"), "1.5,2.0\n");
+        Path file = Files.writeString(shared.resolve("long.csv"), "0.375,0.5\n");
         importRows("unit", file, "--normalize");
         importRows("unit", file, "--normalize", "--on-workers", "--allow-duplicates");
         importRows("raw", file);
@@ -275,7 +276,7 @@ class ImportIT {
     @ExpectedToFail("K12: a query of a normalized dataset is not scaled to length 1")
     void rawQueryFindsItsNormalizedRowAtDistanceZero() throws IOException {
         Path file = Files.writeString(shared.resolve("raw-query.csv"), "3.0,4.0\n");
-        importRows("raw-query", file, "--normalize");
+        importRows("raw-query", file, "--normalize", "--allow-integer-columns");
         runApiCommand("build", "submit", "raw-query", "--wait").assertSuccess();
 
         assertThat(runApiCommand("query", "raw-query", "--file", file, "--k", 1).parseHits())
@@ -357,9 +358,9 @@ class ImportIT {
     void answersCarryTheLabelsOfBothWaysToImport() throws IOException {
         Path first = writeLabelledFile("a.csv", 0, 9000);
         Path second = writeLabelledFile("b.csv", 9000, 18_000);
-        importRows("labelled", first, "--label-column", "name");
-        importRows("labelled", second, "--label-column", "name", "--on-workers");
-        assertSameDigest("labelled", first, second, "--label-column", "name");
+        importRows("labelled", first, "--label-column", "name", "--allow-integer-columns");
+        importRows("labelled", second, "--on-workers");
+        assertSameDigest("labelled", first, second, "--label-column", "name", "--allow-integer-columns");
         Path queries = Files.writeString(directory.resolve("queries.csv"), "8999.4,0.0\n");
 
         JsonNode answer =
@@ -456,10 +457,11 @@ class ImportIT {
                 .asLong();
     }
 
-    private static long importLastRow(String row) throws IOException {
+    private static long importLastRow(String row, Object... options) throws IOException {
         Path file =
                 Files.writeString(directory.resolve("uploaded-" + row + ".csv"), "name,x\na,0.0\nb,0.0\n" + row + "\n");
-        return importRows("uploaded", file, "--label-column=name", "--skip-imported");
+        return importRows(
+                joinArguments(new Object[] {"uploaded", file, "--label-column=name", "--skip-imported"}, options));
     }
 
     @ParameterizedTest

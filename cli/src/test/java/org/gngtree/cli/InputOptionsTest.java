@@ -23,7 +23,7 @@ class InputOptionsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "'\"a;1;2/b;3;4/c 12\";5;6/d;7.5;8.5', --quotes=false, 4",
+        "'\"a;1.5;2.5/b;3.5;4.5/c 12\";5.5;6.5/d;7.5;8.5', --quotes=false, 4",
         "a;1700000001/b;1700000002.5, --allow-rounding, 2",
         "a;7;0.5/b;9;1.5, --allow-integer-columns, 2"
     })

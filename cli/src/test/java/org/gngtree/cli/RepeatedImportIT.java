@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeated import into a real cluster neither duplicates rows nor keeps those of a changed file. */
 class RepeatedImportIT extends ImportFixture {
@@ -472,16 +471,16 @@ class RepeatedImportIT extends ImportFixture {
         writeFile("1.csv", "1700000000\n");
         writeFile("2.csv", "1700000001\n");
 
-        runImport(directory, "--on-workers").assertFailure("2.csv", "--allow-rounding");
-        assertRowCount(runImport(directory, "--on-workers", "--allow-rounding", "--allow-duplicates"), 2);
+        runImport(directory, "--on-workers", "--vector-column=1").assertFailure("2.csv", "--allow-rounding");
+        assertRowCount(
+                runImport(directory, "--on-workers", "--vector-column=1", "--allow-rounding", "--allow-duplicates"), 2);
     }
 
     @Test
-    @ExpectedToFail("K8: the dataset has only the rounded values of earlier imports")
     void integersThatCollideAcrossImportsAreRefused() throws IOException {
-        assertRowCount(runImport(writeFile("1.csv", "1700000001\n")), 1);
+        assertRowCount(runImport(writeFile("1.csv", "1700000000\n"), "--allow-integer-columns"), 1);
 
-        runImport(writeFile("2.csv", "1700000000\n")).assertFailure("--allow-rounding");
+        runImport(writeFile("2.csv", "1700000001\n")).assertFailure("--allow-rounding");
     }
 
     private Path writeEmptyArray() throws IOException {

@@ -109,14 +109,13 @@ final class FileSelection {
     }
 
     private void matchInputs(List<InputFile> inputs, List<FileIdentity> identities) throws IOException {
-        HeldPaths pathsWithoutDigest = new HeldPaths(
-                identities.stream()
-                        .filter(file -> !KnownFiles.hasContentFingerprint(file))
-                        .toList(),
-                _ -> false);
+        List<FileIdentity> filesWithoutDigest = identities.stream()
+                .filter(file -> !KnownFiles.hasContentFingerprint(file))
+                .toList();
+        HeldPaths pathsWithoutDigest = new HeldPaths(filesWithoutDigest, _ -> false);
         Map<String, InputFile> unmatchedInputs = new LinkedHashMap<>();
         for (InputFile input : inputs) {
-            matchBytes(input);
+            matchBytes(input, inputs.size() == 1);
             if (!originals.containsKey(input)
                     && !pathsWithoutDigest.listVersions(input).isEmpty()) {
                 matchWithoutSchema(input);
@@ -132,13 +131,37 @@ final class FileSelection {
                 }
             }
         }
-        for (VectorFile file : inspectInputs(unmatchedInputs.values())) {
+        matchNewBytes(unmatchedInputs.values(), !filesWithoutDigest.isEmpty());
+    }
+
+    /** Matches {@code inputs} by their rows. The schema need not fit one that the dataset holds without a digest. */
+    private void matchNewBytes(Collection<InputFile> inputs, boolean hasFilesWithoutDigest) throws IOException {
+        List<VectorFile> files;
+        try {
+            files = inspectInputs(inputs);
+        } catch (InvalidVectorFileException refusal) {
+            if (!hasFilesWithoutDigest) {
+                throw refusal;
+            }
+            for (InputFile input : inputs) {
+                matchWithoutSchema(input);
+            }
+            earlierCopies.forEach((copy, earlier) -> {
+                if (originals.containsKey(earlier)) {
+                    originals.put(copy, originals.get(earlier));
+                }
+            });
+            files = inspectInputs(inputs.stream()
+                    .filter(input -> !originals.containsKey(input))
+                    .toList());
+        }
+        for (VectorFile file : files) {
             matchRows(file);
         }
     }
 
     /** Parses a file with held bytes only if the command may read it differently. */
-    private void matchBytes(InputFile input) throws IOException {
+    private void matchBytes(InputFile input, boolean isOnlyInput) throws IOException {
         List<FileIdentity> candidates = knownFiles.listByBytes(input);
         if (candidates.isEmpty()) {
             return;
@@ -156,7 +179,12 @@ final class FileSelection {
             for (VectorFile file : inspectInputs(List.of(input))) {
                 matchRows(file);
             }
-        } catch (InvalidVectorFileException _) {
+        } catch (InvalidVectorFileException refusal) {
+            if (isOnlyInput) {
+                throw settings.replacesFiles()
+                        ? refusal
+                        : createConflict(input, candidates.getFirst(), FileIdentity.OTHER_READING);
+            }
             // The command's options are meant for its other files.
             originals.put(input, candidates.getFirst());
         }
@@ -202,8 +230,11 @@ final class FileSelection {
 
     /** Inspects those of {@code inputs} that were not inspected before. */
     private List<VectorFile> inspectInputs(Collection<InputFile> inputs) throws IOException {
-        List<InputFile> newInputs = inputs.stream().filter(inspectedInputs::add).toList();
+        List<InputFile> newInputs = inputs.stream()
+                .filter(input -> !inspectedInputs.contains(input))
+                .toList();
         List<VectorFile> files = VectorFiles.inspectFiles(newInputs, options, List.copyOf(originals.keySet()));
+        inspectedInputs.addAll(newInputs);
         files.forEach(file -> inspectedFiles.put(file.input(), file));
         return files;
     }

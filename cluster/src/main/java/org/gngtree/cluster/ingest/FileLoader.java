@@ -204,21 +204,29 @@ public final class FileLoader {
         try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
                 VectorFile.RowCursor cursor = sources.runRead(() -> vectorFile.openCursor(limit))) {
             if (task.chunkIndexes().isEmpty()) {
-                sources.runRead(() -> {
-                    cursor.checkRowCount();
-                    return true;
-                });
+                checkRowCount(cursor);
             }
             for (int index : task.chunkIndexes()) {
                 Import openImport = node.getCatalog().requireOpenImport(task.importId());
                 if (!openImport.chunks().containsKey(index)) {
                     loadChunk(task, cursor, index, dimension);
+                } else if (index == task.chunks().getEndIndex() - 1) {
+                    // Another load has stored the chunk, unknown to the node that planned this one.
+                    checkStoredChunks(openImport, file, task.chunks());
+                    checkRowCount(cursor);
                 }
             }
             return true;
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
+    }
+
+    private void checkRowCount(VectorFile.RowCursor cursor) {
+        sources.runRead(() -> {
+            cursor.checkRowCount();
+            return true;
+        });
     }
 
     private void loadChunk(Task task, VectorFile.RowCursor cursor, int index, int dimension) {
@@ -278,7 +286,6 @@ public final class FileLoader {
             long importId,
             LoadRequest.SourceFile file,
             ReadOptions options,
-
             @Nullable S3Access s3Access,
             FileChunks chunks,
             List<Integer> chunkIndexes) {}
