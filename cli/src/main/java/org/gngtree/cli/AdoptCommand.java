@@ -109,9 +109,16 @@ final class AdoptCommand implements Callable<Integer> {
         List<NodeCluster> coordinators = nodes.stream()
                 .filter(node -> node.role() == NodeRole.COORDINATOR)
                 .toList();
-        if (coordinators.stream().noneMatch(node -> node.clusterId().equals(clusterId))) {
+        // The coordinator of a test restore can run at the address of a stopped original.
+        if (coordinators.stream()
+                .filter(node -> node.configuredId().equals(configuration.clusterId()))
+                .noneMatch(node -> node.clusterId().equals(clusterId))) {
             Stream<String> states = Stream.concat(
-                    coordinators.stream().map(node -> node.name() + " runs in cluster " + node.clusterId()),
+                    coordinators.stream()
+                            .map(node -> node.configuredId().equals(configuration.clusterId())
+                                    ? node.name() + " runs in cluster " + node.clusterId()
+                                    : node.name() + " has another cluster.json, with the cluster_id "
+                                            + node.configuredId()),
                     configuration.getNodes(NodeRole.COORDINATOR).stream()
                             .map(NodeConfiguration::name)
                             .filter(missedReasons::containsKey)
