@@ -15,6 +15,11 @@
       <version>4.0.2</version>
     </dependency>
     <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+      <version>1.3.0</version>
+    </dependency>
+    <dependency>
       <groupId>org.gngtree</groupId>
       <artifactId>gngtree-api</artifactId>
       <version>${project.version}</version>

@@ -5,6 +5,7 @@ import org.gngtree.cluster.build.shuffle.Shuffle;
 import org.gngtree.cluster.build.train.CheckpointStore;
 import org.gngtree.cluster.build.train.LevelTrainer;
 import org.gngtree.cluster.build.workspace.Workspaces;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
@@ -33,6 +34,7 @@ public final class BuildServices {
             NodeContext node,
             BlobStore store,
             BlobTransfer transfer,
+            EditCache edits,
             BlobReplicator replicator,
             ManifestCache manifests,
             VersionLoader versionLoader,
@@ -45,7 +47,7 @@ public final class BuildServices {
         this.replicator = replicator;
         this.manifests = manifests;
         this.versionLoader = versionLoader;
-        workspaces = new Workspaces(node, store);
+        workspaces = new Workspaces(node, store, edits);
         shuffle = new Shuffle(node, store, workspaces, recorder);
         levelTrainer = new LevelTrainer(node, workspaces, shuffle, recorder);
         checkpoints = new CheckpointStore(node.scheduler(), transfer, replicator);

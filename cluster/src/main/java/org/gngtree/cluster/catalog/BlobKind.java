@@ -8,6 +8,8 @@ public enum BlobKind {
     /** The surviving rows of a lost chunk: a chunk file whose missing rows are NaN, which no import accepts. */
     PARTIAL(Replication.IRREPLACEABLE),
     LABELS(Replication.IRREPLACEABLE),
+    /** The ids of the rows that one {@link Edit} has deleted. */
+    EDIT(Replication.IRREPLACEABLE),
     /** The tree nodes, codes and ids of a shard. */
     INDEX(Replication.RECOMPUTABLE),
     /** The rows of a shard, in the order of its index file. */

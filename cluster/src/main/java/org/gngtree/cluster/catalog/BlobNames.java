@@ -23,6 +23,11 @@ public final class BlobNames {
         return getName(importId, BlobKind.LABELS, chunkIndex, contentHash);
     }
 
+    /** The name has the {@link Catalog#computeDatasetKey}, so that a catalog which lacks the file can tell whose rows it deletes. */
+    public static String getEditName(long ownerId, String datasetKey, long contentHash) {
+        return getPrefix(ownerId, BlobKind.EDIT, 0) + "-" + datasetKey + "-" + Long.toHexString(contentHash);
+    }
+
     /** Returns the name of the partial file of {@code chunkName} whose rows have the row checksum {@code contentHash}. */
     public static String getPartialName(String chunkName, long contentHash) {
         return getPartialPrefix(chunkName) + Long.toHexString(contentHash);

@@ -181,6 +181,11 @@ public record Build(
             long rowCount,
             long submitEpochMillis,
             @Nullable Long revision) {
+        /** Returns the revision up to which the build omits deleted rows. */
+        public long resolveRevision() {
+            return Objects.requireNonNullElse(revision, 0L);
+        }
+
         public TreeParameters toTreeParameters() {
             return new TreeParameters(seed, leafSize);
         }

@@ -3,6 +3,7 @@ package org.gngtree.cluster.catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -211,7 +212,7 @@ public record Catalog(
         return requireFound(blobs.get(name), "file " + name);
     }
 
-    /** Returns the chunks that build {@code buildId} reads, in id order, or throws if some have been collected. */
+    /** Returns the chunks that build {@code buildId} reads, in id order and with the deletions before its submission, or throws if some have been collected. */
     public List<Chunk> getInput(long buildId) {
         return SnapshotChunks.selectForBuild(this, buildId).listChunks();
     }
@@ -231,7 +232,8 @@ public record Catalog(
                 specification.partitionCount(),
                 subtreeRowLimit);
         LongStream input = getInput(buildId).stream()
-                .flatMapToLong(chunk -> LongStream.of(chunk.firstId(), chunk.rowCount(), chunk.getContentHash()));
+                .flatMapToLong(
+                        chunk -> LongStream.of(chunk.firstId(), chunk.countLiveRows(), chunk.computeLiveContentHash()));
         LongStream datasetRevision = Stream.ofNullable(specification.revision()).mapToLong(Long::longValue);
         return LongStream.concat(LongStream.concat(parameters, datasetRevision), input)
                         .reduce(0, Hashes::combine)
@@ -310,6 +312,11 @@ public record Catalog(
     /** Returns the generation of dataset {@code name}: the id of its first file, which continues after a deletion. */
     public long getGeneration(String name) {
         return tombstones.getOrDefault(name, Dataset.Tombstone.NONE).lastFileId() + 1;
+    }
+
+    /** Returns 16 hexadecimal digits that identify the current generation of dataset {@code name} in file names. */
+    public String computeDatasetKey(String name) {
+        return HexFormat.of().toHexDigits(name.chars().asLongStream().reduce(getGeneration(name), Hashes::combine));
     }
 
     /** Returns a number that grows with each change of the rows of dataset {@code name}, and continues after its deletion. */

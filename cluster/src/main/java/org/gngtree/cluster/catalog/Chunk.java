@@ -3,6 +3,7 @@ package org.gngtree.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param labelBlobName the column file, if the rows have labels or attributes
  * @param absentIdCount the number of ids between the first and the last that no row has; null for 0, and up to catalog format 5
  * @param omitsLabels true if the column file has only attributes, and otherwise null
+ * @param deletions those whose rows the files still hold, in revision order. The other rows are <i>live</i>
  */
 public record Chunk(
         String blobName,
@@ -19,10 +21,15 @@ public record Chunk(
         int rowCount,
         @Nullable String labelBlobName,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer absentIdCount,
-        @Nullable Boolean omitsLabels) {
+        @Nullable Boolean omitsLabels,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ChunkDeletion> deletions) {
+    public Chunk {
+        deletions = Objects.requireNonNullElse(deletions, List.of());
+    }
+
     /** Creates a chunk with consecutive ids. */
     public Chunk(String blobName, long firstId, int rowCount, @Nullable String labelBlobName) {
-        this(blobName, firstId, rowCount, labelBlobName, null, null);
+        this(blobName, firstId, rowCount, labelBlobName, null, null, List.of());
     }
 
     public boolean hasLabels() {
@@ -52,5 +59,40 @@ public record Chunk(
     /** Returns the names of the row file and the column file. */
     public List<String> listBlobNames() {
         return labelBlobName == null ? List.of(blobName) : List.of(blobName, labelBlobName);
+    }
+
+    public int countLiveRows() {
+        int liveCount = rowCount;
+        for (ChunkDeletion deletion : deletions) {
+            liveCount -= deletion.rowCount();
+        }
+        return liveCount;
+    }
+
+    /** Returns the part of {@link #getContentHash} that the live rows contribute. */
+    public long computeLiveContentHash() {
+        return getContentHash()
+                - deletions.stream().mapToLong(ChunkDeletion::contentHash).sum();
+    }
+
+    public long findFirstLiveId() {
+        return deletions.isEmpty() ? firstId : deletions.getLast().firstLiveId();
+    }
+
+    public long findLastLiveId() {
+        return deletions.isEmpty() ? getLastId() : deletions.getLast().lastLiveId();
+    }
+
+    /** Returns this chunk without the deletions after {@code revision}. */
+    public Chunk selectRevision(long revision) {
+        return deletions.isEmpty()
+                ? this
+                : withDeletions(deletions.stream()
+                        .filter(deletion -> deletion.revision() <= revision)
+                        .toList());
+    }
+
+    public Chunk withDeletions(List<ChunkDeletion> newDeletions) {
+        return new Chunk(blobName, firstId, rowCount, labelBlobName, absentIdCount, omitsLabels, newDeletions);
     }
 }

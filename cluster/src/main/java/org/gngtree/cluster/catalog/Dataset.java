@@ -30,7 +30,7 @@ public record Dataset(
         return new Dataset(
                 name,
                 dimension,
-                new DatasetInput(List.of(), 0, tombstone.lastFileId(), List.of(), List.of(), null),
+                new DatasetInput(List.of(), 0, tombstone.lastFileId(), List.of(), List.of(), null, DatasetEdits.NONE),
                 DEFAULT_RETAINED_VERSION_COUNT,
                 tombstone.lastVersionNumber(),
                 List.of(),
@@ -70,7 +70,7 @@ public record Dataset(
         return input.streamPresentFiles()
                 .filter(file ->
                         versions.isEmpty() || !file.isInputOf(versions.getLast().buildId()))
-                .mapToLong(InputFile::countRows)
+                .mapToLong(InputFile::countLiveRows)
                 .sum();
     }
 

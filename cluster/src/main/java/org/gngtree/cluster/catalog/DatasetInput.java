@@ -27,12 +27,14 @@ public record DatasetInput(
         long lastFileId,
         List<RowSchema> schemas,
         List<FileIdentity> removedFiles,
-        @Nullable DatasetSchema declaredSchema) {
+        @Nullable DatasetSchema declaredSchema,
+        DatasetEdits edits) {
 
-    /** Catalog format 2 has neither of the two last lists. */
+    /** Catalog format 2 has neither {@code schemas} nor {@code removedFiles}, and format 5 no {@code edits}. */
     public DatasetInput {
         schemas = Objects.requireNonNullElse(schemas, List.of());
         removedFiles = Objects.requireNonNullElse(removedFiles, List.of());
+        edits = Objects.requireNonNullElse(edits, DatasetEdits.NONE);
     }
 
     /** Returns the present and the removed files in id order. */
@@ -43,7 +45,7 @@ public record DatasetInput(
         return List.copyOf(identities.values());
     }
 
-    /** Returns the chunks that build {@code buildId} reads, or would read if it were submitted next. */
+    /** Returns the chunks of the files that build {@code buildId} reads, or would read if it were submitted next, with all deletions. */
     public List<Chunk> listChunks(long buildId) {
         return files.stream()
                 .filter(file -> file.isInputOf(buildId))
@@ -68,9 +70,9 @@ public record DatasetInput(
         return findFloor(file.chunks(), Chunk::firstId, rowId);
     }
 
-    /** Returns the number of rows in the files that are not removed. */
+    /** Returns the number of live rows in the files that are not removed. */
     long countRows() {
-        return streamPresentFiles().mapToLong(InputFile::countRows).sum();
+        return streamPresentFiles().mapToLong(InputFile::countLiveRows).sum();
     }
 
     /** Returns whether a file that is not removed has labels. */
@@ -86,7 +88,7 @@ public record DatasetInput(
             allFiles.add(file.toInputFile(++fileId, rowId, firstBuildId));
             rowId += allFiles.getLast().countRows();
         }
-        return new DatasetInput(List.copyOf(allFiles), rowId, fileId, schemas, removedFiles, declaredSchema);
+        return new DatasetInput(List.copyOf(allFiles), rowId, fileId, schemas, removedFiles, declaredSchema, edits);
     }
 
     /** Hides those of {@code fileIds} that are not removed already from the builds from {@code endBuildId} on. */
@@ -107,7 +109,8 @@ public record DatasetInput(
                 lastFileId,
                 schemas,
                 Stream.concat(removedFiles.stream(), removed).distinct().toList(),
-                declaredSchema);
+                declaredSchema,
+                edits);
     }
 
     /** Returns whether {@code fileId} names a present or removed file. The ids up to {@code numberFloor} have a gap. */
@@ -124,15 +127,16 @@ public record DatasetInput(
                 Math.max(lastFileId, fileIdFloor),
                 schemas,
                 removedFiles,
-                declaredSchema);
+                declaredSchema,
+                edits);
     }
 
     DatasetInput withFiles(List<InputFile> newFiles) {
-        return new DatasetInput(newFiles, nextRowId, lastFileId, schemas, removedFiles, declaredSchema);
+        return new DatasetInput(newFiles, nextRowId, lastFileId, schemas, removedFiles, declaredSchema, edits);
     }
 
     DatasetInput withSchemas(List<RowSchema> newSchemas, @Nullable DatasetSchema newDeclaredSchema) {
-        return new DatasetInput(files, nextRowId, lastFileId, newSchemas, removedFiles, newDeclaredSchema);
+        return new DatasetInput(files, nextRowId, lastFileId, newSchemas, removedFiles, newDeclaredSchema, edits);
     }
 
     Stream<InputFile> streamPresentFiles() {

@@ -40,6 +40,10 @@ public record InputFile(
         return chunks.stream().mapToLong(Chunk::rowCount).sum();
     }
 
+    long countLiveRows() {
+        return chunks.stream().mapToLong(Chunk::countLiveRows).sum();
+    }
+
     FileIdentity toIdentity() {
         List<FileIdentity.ChunkChecksums> checksums = chunks.stream()
                 .map(chunk -> new FileIdentity.ChunkChecksums(

@@ -46,7 +46,8 @@ record PendingFile(String name, @Nullable String fingerprint, List<Import.Part> 
                     part.rowCount(),
                     columns == null ? null : columns.blobName(),
                     part.absentIdCount(),
-                    columns == null ? null : columns.omitsLabels()));
+                    columns == null ? null : columns.omitsLabels(),
+                    List.of()));
             rowId = chunks.getLast().getLastId() + 1;
         }
         return new InputFile(

@@ -13,12 +13,19 @@ public record Snapshot(Catalog catalog, long generation, Version version, long r
                 catalog.getDatasetRevision(dataset));
     }
 
+    /** Selects the chunks of the version, with all deletions. */
     public SnapshotChunks selectChunks() {
-        return SnapshotChunks.selectForBuild(catalog, version.buildId());
+        return SnapshotChunks.selectForBuild(catalog, version.buildId()).applyDeletions(revision);
     }
 
     /** Imports and file removals change no row of a version, so none of them is an edit. */
     public SnapshotKey createKey() {
-        return new SnapshotKey(catalog.getBuildKey(version.buildId()), revision, SnapshotKey.NO_EDIT);
+        Build.Specification build = catalog.requireBuild(version.buildId()).specification();
+        long editRevision =
+                catalog.requireDataset(build.dataset()).input().edits().findLastRevision();
+        return new SnapshotKey(
+                catalog.getBuildKey(version.buildId()),
+                revision,
+                editRevision > build.resolveRevision() ? editRevision : SnapshotKey.NO_EDIT);
     }
 }

@@ -14,7 +14,11 @@ public final class SnapshotChunks {
     /** The build whose input these chunks must be in full. */
     private final @Nullable Build build;
 
-    private SnapshotChunks(Dataset dataset, Predicate<InputFile> fileFilter, @Nullable Build build) {
+    /** The deletions up to this revision apply. */
+    private final long revision;
+
+    private SnapshotChunks(Dataset dataset, Predicate<InputFile> fileFilter, @Nullable Build build, long revision) {
+        this.revision = revision;
         this.dataset = dataset;
         this.fileFilter = fileFilter;
         this.build = build;
@@ -24,35 +28,50 @@ public final class SnapshotChunks {
     public static SnapshotChunks selectForBuild(Catalog catalog, long buildId) {
         Build build = catalog.requireBuild(buildId);
         return new SnapshotChunks(
-                catalog.requireDataset(build.specification().dataset()), file -> file.isInputOf(buildId), build);
+                catalog.requireDataset(build.specification().dataset()),
+                file -> file.isInputOf(buildId),
+                build,
+                build.specification().resolveRevision());
     }
 
     /** Selects the chunks of the current revision, which the next build would read. */
     public static SnapshotChunks selectCurrent(Dataset dataset) {
-        return new SnapshotChunks(dataset, file -> file.endBuildId() == null, null);
+        return new SnapshotChunks(dataset, file -> file.endBuildId() == null, null, Long.MAX_VALUE);
     }
 
     /** Selects the chunks of the current revision, of the retained versions and of the unfinished builds. */
     public static SnapshotChunks selectRetained(Dataset dataset) {
-        return new SnapshotChunks(dataset, _ -> true, null);
+        return new SnapshotChunks(dataset, _ -> true, null, Long.MAX_VALUE);
+    }
+
+    /** Returns these chunks with the deletions up to the later {@code newRevision}. */
+    SnapshotChunks applyDeletions(long newRevision) {
+        return new SnapshotChunks(dataset, fileFilter, build, newRevision);
     }
 
     public int getDimension() {
         return dataset.dimension();
     }
 
-    /** Returns the chunks in id order, or throws if some of a build's have been collected. */
+    /** Returns the chunks that have live rows, in id order and with the deletions that apply, or throws if some of a build's have been collected. */
     public List<Chunk> listChunks() {
         List<Chunk> chunks = dataset.input().files().stream()
                 .filter(fileFilter)
                 .flatMap(file -> file.chunks().stream())
                 .toList();
         if (build != null
-                && chunks.stream().mapToLong(Chunk::rowCount).sum()
+                && chunks.stream()
+                                .mapToLong(chunk -> chunk.selectRevision(
+                                                build.specification().resolveRevision())
+                                        .countLiveRows())
+                                .sum()
                         != build.specification().rowCount()) {
             throw new ApiException(ErrorCode.NOT_FOUND, "the input of build " + build.id() + " does not exist");
         }
-        return chunks;
+        return chunks.stream()
+                .map(chunk -> chunk.selectRevision(revision))
+                .filter(chunk -> chunk.countLiveRows() > 0)
+                .toList();
     }
 
     /** Returns the chunk whose id range has {@code rowId}, in logarithmic time, or throws. */
@@ -62,6 +81,7 @@ public final class SnapshotChunks {
                 .filter(fileFilter)
                 .map(file -> DatasetInput.findChunk(file, rowId))
                 .filter(chunk -> chunk.spansId(rowId))
+                .map(chunk -> chunk.selectRevision(revision))
                 .orElseThrow(() ->
                         new ApiException(ErrorCode.NOT_FOUND, "dataset '" + dataset.name() + "' has no row " + rowId));
     }

@@ -14,6 +14,7 @@ import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.lease.LeaseRenewer;
 import org.gngtree.cluster.lease.ReadLease;
@@ -78,6 +79,7 @@ public final class ClusterNode {
     private final CatalogReader catalogReader;
     private final VersionLoader versionLoader;
     private final RowServices rows;
+    private final EditCache edits;
     private final RowPreloader rowPreloader;
     private final RowFileRefiller refiller;
     private final CellFileRefiller cellRefiller;
@@ -109,6 +111,7 @@ public final class ClusterNode {
         BlobTransfer transfer = new BlobTransfer(node, store);
         BlobReplicator replicator = new BlobReplicator(node, transfer);
         ManifestCache manifests = new ManifestCache(node, store, transfer);
+        edits = new EditCache(node, transfer);
         ShardRoles shardRoles = new ShardRoles(node);
         rows = new RowServices(node, disk, store);
         ShardCache shards = new ShardCache(node, store, shardRoles, rows::createCodeFile);
@@ -127,8 +130,8 @@ public final class ClusterNode {
         refiller = new RowFileRefiller(node, store, shards, shardRoles, rows.getInputRows(), cellRefiller);
         recorder = new BuildRecorder(node);
         BuildProfiler profiler = new BuildProfiler(node, recorder);
-        buildServices =
-                new BuildServices(node, store, transfer, replicator, manifests, versionLoader, recorder, profiler);
+        buildServices = new BuildServices(
+                node, store, transfer, edits, replicator, manifests, versionLoader, recorder, profiler);
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator, transfer);
 
         ColumnFileStore columnStore = new ColumnFileStore(node, store, replicator);
@@ -137,7 +140,7 @@ public final class ClusterNode {
         new SurvivingRows(node, store, transfer, shards, conversions).registerHandlers();
         new ChunkRestorer(node, store).registerHandlers();
 
-        new SearchService(node, store, shards, manifests, rows).registerHandlers();
+        new SearchService(node, store, edits, shards, manifests, rows).registerHandlers();
         ManifestRebuilder.registerHandler(node, shards);
         ClusterClock.registerHandler(node);
         new ThroughputProbe(node.scheduler(), node.peers(), node.settings().transferBytes())
@@ -153,7 +156,7 @@ public final class ClusterNode {
                 new CandidateService(node, queries),
                 new NodeDatasetApi(
                         node,
-                        new VersionVerifier(node, store, manifests, rows.getInputRows()),
+                        new VersionVerifier(node, store, edits, manifests, rows.getInputRows()),
                         versionLoader,
                         new TreeBrowser(node, catalogReader, manifests, shards)),
                 new NodeUpgradeApi(node),
@@ -215,6 +218,7 @@ public final class ClusterNode {
                 startMaintenance("Refilling row files", refiller::refillRowFiles);
                 startMaintenance("Refilling cell files", cellRefiller::refillCellFiles);
             }
+            startMaintenance("Discarding edit files", edits::discardUnusedFiles);
             startMaintenance("Discarding workspaces", buildServices::discardUnusedWorkspaces);
             return true;
         });

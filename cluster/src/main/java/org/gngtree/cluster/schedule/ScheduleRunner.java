@@ -102,7 +102,9 @@ public final class ScheduleRunner {
         // A removed file leaves the catalog once no version has it, which only the row count shows.
         return (!build.state().isFinal() || build.state() == BuildState.COMMITTED)
                 && chunks.equals(dataset.input().listChunks(catalog.lastId() + 1))
-                && chunks.stream().mapToLong(Chunk::rowCount).sum()
+                && dataset.input().edits().findLastRevision()
+                        <= build.specification().resolveRevision()
+                && chunks.stream().mapToLong(Chunk::countLiveRows).sum()
                         == build.specification().rowCount();
     }
 }

@@ -38,9 +38,9 @@ public record InputChecksum(long rowChecksum, long chunkChecksum) {
 
     /** Given that these are the checksums of {@code input}, describes how {@code manifest} differs from the imported rows. */
     public Optional<String> findMismatch(List<Chunk> input, Manifest manifest) {
-        long inputRowCount = input.stream().mapToLong(Chunk::rowCount).sum();
+        long inputRowCount = input.stream().mapToLong(Chunk::countLiveRows).sum();
         long recorded = input.stream()
-                .mapToLong(chunk -> chunk.getContentHash() * getWeight(chunk))
+                .mapToLong(chunk -> chunk.computeLiveContentHash() * getWeight(chunk))
                 .sum();
         if (chunkChecksum != recorded) {
             return Optional.of("the " + inputRowCount + " input rows differ from the checksums recorded at import");

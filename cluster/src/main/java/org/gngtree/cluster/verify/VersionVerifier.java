@@ -19,10 +19,12 @@ import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.IndexBlobs;
 import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.CancellableOperations;
 import org.gngtree.cluster.membership.CancellableOperations.Operation;
 import org.gngtree.cluster.membership.NodeContext;
@@ -56,13 +58,16 @@ public final class VersionVerifier {
 
     private final NodeContext node;
     private final BlobStore store;
+    private final EditCache edits;
     private final ManifestCache manifests;
     private final IndexChecker indexChecker;
     private final CancellableOperations operations;
 
-    public VersionVerifier(NodeContext node, BlobStore store, ManifestCache manifests, InputRows inputRows) {
+    public VersionVerifier(
+            NodeContext node, BlobStore store, EditCache edits, ManifestCache manifests, InputRows inputRows) {
         this.node = node;
         this.store = store;
+        this.edits = edits;
         this.manifests = manifests;
         this.indexChecker = new IndexChecker(node, store, inputRows);
         this.operations = new CancellableOperations(node, CANCEL);
@@ -84,7 +89,7 @@ public final class VersionVerifier {
         BuildKey key = catalog.getBuildKey(version.buildId());
         Blob manifestBlob = catalog.requireBlob(key.getManifestName());
         Manifest manifest = manifests.loadManifest(manifestBlob).manifest();
-        List<Chunk> input = snapshot.selectChunks().listChunks();
+        List<Chunk> input = catalog.getInput(version.buildId());
         List<String> indexNames = IntStream.range(0, version.shardCount())
                 .mapToObj(index ->
                         IndexBlobs.requireIndexBlob(catalog, key, index).name())
@@ -92,6 +97,10 @@ public final class VersionVerifier {
         List<Blob> blobs = Stream.of(
                         List.of(manifestBlob.name()),
                         indexNames,
+                        dataset.input().edits().edits().stream()
+                                .filter(edit -> edit.releaseId() == null)
+                                .map(Edit::fileName)
+                                .toList(),
                         input.stream()
                                 .flatMap(chunk -> chunk.listBlobNames().stream())
                                 .toList())
@@ -266,8 +275,9 @@ public final class VersionVerifier {
                         chunk -> ChunkReader.readChunk(
                                 store,
                                 chunk,
+                                edits.listDeletedIds(chunk),
                                 request.dimension(),
-                                reader -> reader.sumRows(0, chunk.rowCount(), _ -> {})))
+                                reader -> reader.sumRows(0, chunk.countLiveRows(), _ -> {})))
                 .reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
     }
 

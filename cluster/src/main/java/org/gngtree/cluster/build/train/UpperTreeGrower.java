@@ -67,8 +67,8 @@ public final class UpperTreeGrower {
                 workspace.getInput().parameters(),
                 workspace.getInput().dimension(),
                 rowCount,
-                input.isEmpty() ? 0 : input.getFirst().firstId(),
-                input.isEmpty() ? -1 : input.getLast().getLastId(),
+                input.isEmpty() ? 0 : input.getFirst().findFirstLiveId(),
+                input.isEmpty() ? -1 : input.getLast().findLastLiveId(),
                 build.subtreeRowLimit());
     }
 }

@@ -6,7 +6,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 
 /**
- * The slice of a chunk that one task scans.
+ * The slice of the live rows of a chunk that one task scans.
  *
  * @param replicaOffset rotates the chunk's replica list, so that the slices of one chunk use different workers
  */
@@ -22,10 +22,10 @@ public record Partition(Chunk chunk, int firstRow, int rowCount, int replicaOffs
             int sliceCount = Math.clamp(
                     Math.ceilDiv(partitionCount - chunkIndex, chunks.size()),
                     1,
-                    Math.min(chunk.rowCount(), MAX_SLICES_PER_CHUNK));
+                    Math.min(chunk.countLiveRows(), MAX_SLICES_PER_CHUNK));
             for (int slice = 0; slice < sliceCount; slice++) {
-                int start = (int) ((long) chunk.rowCount() * slice / sliceCount);
-                int end = (int) ((long) chunk.rowCount() * (slice + 1) / sliceCount);
+                int start = (int) ((long) chunk.countLiveRows() * slice / sliceCount);
+                int end = (int) ((long) chunk.countLiveRows() * (slice + 1) / sliceCount);
                 partitions.add(new Partition(chunk, start, end - start, slice));
             }
         }

@@ -3,6 +3,7 @@ package org.gngtree.cluster.build.workspace;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Tasks;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionCache {
     final NodeContext node;
     final BlobStore store;
+    final EditCache edits;
     final BuildInput input;
     final SharedValues values;
     final CacheBudget budget;
@@ -27,9 +29,10 @@ public final class PartitionCache {
     private final Memoizer<Integer, SampleSelectors> retentionByLevel = new Memoizer<>();
     private final Memoizer<Integer, List<Boolean>> samplePreloads = new Memoizer<>();
 
-    PartitionCache(NodeContext node, BlobStore store, BuildInput input, SharedValues values) {
+    PartitionCache(NodeContext node, BlobStore store, EditCache edits, BuildInput input, SharedValues values) {
         this.node = node;
         this.store = store;
+        this.edits = edits;
         this.input = input;
         this.values = values;
         this.budget = new CacheBudget(node, input.rowCount(), input.dimension());

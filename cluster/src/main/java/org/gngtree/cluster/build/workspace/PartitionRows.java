@@ -47,7 +47,9 @@ public final class PartitionRows {
             Chunk chunk = partition.chunk();
             loaded = new PartitionIds(
                     partition,
-                    chunk.hasGaps() ? readChunk(ChunkReader::getIds) : ChunkIds.createConsecutive(chunk.rowCount()));
+                    chunk.hasGaps() || !chunk.deletions().isEmpty()
+                            ? readChunk(ChunkReader::getIds)
+                            : ChunkIds.createConsecutive(chunk.rowCount()));
             ids = loaded;
         }
         return loaded;
@@ -179,7 +181,12 @@ public final class PartitionRows {
     /** Under query load, a background thread would wait for the processor after each of these short reads. */
     private RowBlock readSingleRows(BitSet rowIndexes) {
         return ChunkReader.readChunk(
-                cache.store, partition.chunk(), cache.input.dimension(), Scheduler.WorkClass.DISK, reader -> {
+                cache.store,
+                partition.chunk(),
+                cache.edits.listDeletedIds(partition.chunk()),
+                cache.input.dimension(),
+                Scheduler.WorkClass.DISK,
+                reader -> {
                     RowBlock rows = new RowBlock(cache.input.dimension(), rowIndexes.cardinality());
                     for (int row : rowIndexes.stream().toArray()) {
                         rows.addRows(reader.readRow(partition.firstRow() + row));
@@ -189,7 +196,12 @@ public final class PartitionRows {
     }
 
     private <T> T readChunk(ChunkReader.Action<T> action) {
-        return ChunkReader.readChunk(cache.store, partition.chunk(), cache.input.dimension(), action);
+        return ChunkReader.readChunk(
+                cache.store,
+                partition.chunk(),
+                cache.edits.listDeletedIds(partition.chunk()),
+                cache.input.dimension(),
+                action);
     }
 
     /** All rows of the partition, and their checksums as they were read from the chunk. */

@@ -3,6 +3,7 @@ package org.gngtree.cluster.build.workspace;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobStore;
 
@@ -14,10 +15,10 @@ public final class Workspace {
     private final PartitionOwners owners;
     private final Map<Class<?>, StageState> stageStates = new LinkedHashMap<>();
 
-    Workspace(NodeContext node, BlobStore store, BuildInput input) {
+    Workspace(NodeContext node, BlobStore store, EditCache edits, BuildInput input) {
         this.input = input;
         this.values = new SharedValues(node);
-        this.partitions = new PartitionCache(node, store, input, values);
+        this.partitions = new PartitionCache(node, store, edits, input, values);
         this.owners = new PartitionOwners(node, input, values);
     }
 

@@ -12,6 +12,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.storage.BlobStore;
@@ -23,12 +24,14 @@ public final class Workspaces {
 
     private final NodeContext node;
     private final BlobStore store;
+    private final EditCache edits;
     private final Map<BuildKey, Entry> entries = new LinkedHashMap<>();
     private final List<Consumer<Workspace>> startListeners = new ArrayList<>();
 
-    public Workspaces(NodeContext node, BlobStore store) {
+    public Workspaces(NodeContext node, BlobStore store, EditCache edits) {
         this.node = node;
         this.store = store;
+        this.edits = edits;
         registerHandler(
                 SharedValues.READ_PIECE,
                 (workspace, request) -> workspace.getValues().readPiece(request));
@@ -88,7 +91,7 @@ public final class Workspaces {
 
     private Workspace createWorkspace(Catalog catalog, BuildJob job) {
         Workspace workspace = new Workspace(
-                node, store, BuildInput.fromCatalog(catalog, job.key().id()));
+                node, store, edits, BuildInput.fromCatalog(catalog, job.key().id()));
         if (!job.repair()) {
             startListeners.forEach(listener -> listener.accept(workspace));
         }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Snapshot;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.CancellableOperations;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.HitAccumulator;
@@ -26,12 +27,12 @@ public final class InputScan {
 
     private InputScan() {}
 
-    public static void registerHandler(NodeContext node, BlobStore store) {
+    public static void registerHandler(NodeContext node, BlobStore store, EditCache edits) {
         CancellableOperations operations = new CancellableOperations(node, CANCEL);
         node.rpc().registerHandler(SCAN, request -> {
             try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
                 Reply reply = scanChunks(
-                        node, store, request, memory, () -> operations.checkNotCancelled(request.operationId()));
+                        node, store, edits, request, memory, () -> operations.checkNotCancelled(request.operationId()));
                 node.rpc().awaitSendQueues(SCAN.purpose());
                 return reply;
             }
@@ -46,13 +47,18 @@ public final class InputScan {
     }
 
     private static Reply scanChunks(
-            NodeContext node, BlobStore store, Request request, RequestMemory memory, Runnable checkActive) {
+            NodeContext node,
+            BlobStore store,
+            EditCache edits,
+            Request request,
+            RequestMemory memory,
+            Runnable checkActive) {
         memory.addBytes(2 * sumSizes(request.queries()));
         List<Query> queries = request.queries().stream().map(Query::fromBytes).toList();
         List<HitAccumulator> accumulators =
                 queries.stream().map(query -> new HitAccumulator(query, memory)).toList();
         node.tasks().mapParallel(request.chunks(), node.scheduler().getCoreCount(), chunk -> {
-            List<Hits> hits = scanChunk(node, store, chunk, queries, memory, checkActive);
+            List<Hits> hits = scanChunk(node, store, edits, chunk, queries, memory, checkActive);
             addHits(accumulators, hits);
             return true;
         });
@@ -74,11 +80,13 @@ public final class InputScan {
     private static List<Hits> scanChunk(
             NodeContext node,
             BlobStore store,
+            EditCache edits,
             Chunk chunk,
             List<Query> queries,
             RequestMemory memory,
             Runnable checkActive) {
         checkActive.run();
+        long[] deletedIds = edits.listDeletedIds(chunk);
         int dimension = queries.getFirst().getDimension();
         long scanBytes = queries.stream()
                 .mapToLong(query -> Math.min(query.getMaxHitCount(), chunk.rowCount()) * Hits.SORT_BYTES_PER_HIT
@@ -86,10 +94,10 @@ public final class InputScan {
                 .sum();
         try (var _ = node.memory().reserveBytes(MemoryPool.BACKGROUND_SEARCHES, scanBytes)) {
             List<Hits> hits = store.runAbandonableRead(checkNotAbandoned ->
-                    ChunkReader.readChunk(store, chunk, dimension, reader -> {
+                    ChunkReader.readChunk(store, chunk, deletedIds, dimension, reader -> {
                         List<FullScan> scans =
                                 queries.stream().map(FullScan::new).toList();
-                        reader.forEachBlock(0, chunk.rowCount(), rows -> {
+                        reader.forEachBlock(0, chunk.countLiveRows(), rows -> {
                             checkActive.run();
                             checkNotAbandoned.run();
                             scans.forEach(scan -> scan.addRows(rows));

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.RevisionAnnouncer;
 import org.gngtree.cluster.query.RunningRequests;
@@ -39,16 +40,23 @@ public final class SearchService {
     private final NodeContext node;
     private final ReplyAdmission admission;
     private final BlobStore store;
+    private final EditCache edits;
     private final ManifestCache manifests;
     private final WorkerSearch.Services services;
 
     private final RunningRequests runningRequests = new RunningRequests();
 
     public SearchService(
-            NodeContext node, BlobStore store, ShardCache shards, ManifestCache manifests, RowServices rowServices) {
+            NodeContext node,
+            BlobStore store,
+            EditCache edits,
+            ShardCache shards,
+            ManifestCache manifests,
+            RowServices rowServices) {
         this.manifests = manifests;
         this.node = node;
         this.store = store;
+        this.edits = edits;
         services = new WorkerSearch.Services(node, shards, rowServices);
         admission = new ReplyAdmission(node.memory(), node.rpc());
     }
@@ -60,7 +68,7 @@ public final class SearchService {
         registerSearch(SearchMethods.SEARCH_TO_LIMIT, (_, query) -> query.getMaxHitCount() - 1L);
         node.rpc().registerAsyncHandler(SearchMethods.CHECK_PROGRESS, runningRequests::checkProgress);
         node.rpc().registerAsyncHandler(SearchMethods.CANCEL_SEARCH, runningRequests::cancelRequest);
-        InputScan.registerHandler(node, store);
+        InputScan.registerHandler(node, store, edits);
         RowFetcher.registerHandler(node, store);
         RevisionAnnouncer.registerHandler(node);
     }

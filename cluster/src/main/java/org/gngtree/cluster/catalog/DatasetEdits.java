@@ -1,0 +1,36 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import java.util.SortedMap;
+import org.gngtree.api.FileIdentity;
+import org.pcollections.TreePMap;
+
+/**
+ * What a dataset records about its edits, beside the {@link Chunk#deletions}.
+ *
+ * @param edits in revision order
+ * @param acknowledgedRevision no node answers any longer without the edits up to this revision
+ * @param editedFiles the imported files that have deleted rows, by id, as they were imported. They outlive their chunks, so that no
+ *     repeated import restores the rows
+ */
+public record DatasetEdits(List<Edit> edits, long acknowledgedRevision, SortedMap<Long, FileIdentity> editedFiles) {
+    static final DatasetEdits NONE = new DatasetEdits(List.of(), 0, TreePMap.empty());
+
+    public DatasetEdits {
+        editedFiles = TreePMap.fromSortedMap(editedFiles);
+    }
+
+    /** Returns the revision of the last edit, or {@link SnapshotKey#NO_EDIT}. */
+    public long findLastRevision() {
+        return edits.isEmpty() ? SnapshotKey.NO_EDIT : edits.getLast().revision();
+    }
+
+    /** Returns the edits above {@code excludedRevision} up to {@code lastRevision}. */
+    public List<Edit> listEdits(long excludedRevision, long lastRevision) {
+        return edits.reversed().stream()
+                .dropWhile(edit -> edit.revision() > lastRevision)
+                .takeWhile(edit -> edit.revision() > excludedRevision)
+                .toList()
+                .reversed();
+    }
+}

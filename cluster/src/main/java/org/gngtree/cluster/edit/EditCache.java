@@ -1,0 +1,94 @@
+package org.gngtree.cluster.edit;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.ChunkDeletion;
+import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.storage.BlobTransfer;
+
+/**
+ * The decoded edit files that this node has needed. Any node fetches them from their replicas, without a coordinator. The methods can
+ * wait for the network, so they must not run in a unit of work. Thread-safe.
+ */
+public final class EditCache {
+    private static final int FETCH_CONCURRENCY = 8;
+
+    private final NodeContext node;
+    private final BlobTransfer transfer;
+    private final Memoizer<String, IdSet> idsByFileName = new Memoizer<>();
+
+    public EditCache(NodeContext node, BlobTransfer transfer) {
+        this.node = node;
+        this.transfer = transfer;
+    }
+
+    /** Returns the ids that the edit files {@code fileNames} delete. */
+    public IdSet loadIds(List<String> fileNames) {
+        return IdSet.uniteSets(loadFiles(fileNames));
+    }
+
+    /** Returns the ids of the rows that the {@link Chunk#deletions} of {@code chunk} hide, ascending. */
+    public long[] listDeletedIds(Chunk chunk) {
+        return loadFiles(chunk.deletions().stream()
+                        .map(ChunkDeletion::editFileName)
+                        .toList())
+                .stream()
+                .flatMapToLong(ids -> Arrays.stream(ids.listIds(chunk.firstId(), chunk.getLastId())))
+                .sorted()
+                .toArray();
+    }
+
+    /** Returns the rows of {@code chunks}, which {@link SnapshotChunks#listChunks} has listed. */
+    public LiveRows loadLiveRows(List<Chunk> chunks) {
+        return new LiveRows(
+                chunks,
+                loadIds(chunks.stream()
+                        .flatMap(chunk -> chunk.deletions().stream())
+                        .map(ChunkDeletion::editFileName)
+                        .distinct()
+                        .toList()));
+    }
+
+    /** Frees the files that no chunk refers to any longer. A late query fetches them again. */
+    public void discardUnusedFiles() {
+        Set<String> usedNames = node.getCatalog().datasets().values().stream()
+                .flatMap(dataset -> dataset.input().edits().edits().stream())
+                .filter(edit -> edit.releaseId() == null)
+                .map(Edit::fileName)
+                .collect(Collectors.toSet());
+        idsByFileName.removeKeys(name -> !usedNames.contains(name));
+    }
+
+    private List<IdSet> loadFiles(List<String> fileNames) {
+        List<IdSet> cached = fileNames.stream()
+                .flatMap(name -> idsByFileName.findValue(name).stream())
+                .toList();
+        return cached.size() == fileNames.size()
+                ? cached
+                : node.tasks()
+                        .mapParallel(
+                                fileNames,
+                                FETCH_CONCURRENCY,
+                                name -> idsByFileName.getValue(name, () -> fetchIds(name)));
+    }
+
+    private IdSet fetchIds(String name) {
+        Blob blob = node.catalogClient().lookUp(catalog -> {
+            Blob listed = catalog.blobs().get(name);
+            if (listed == null) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE, "the catalog of " + node.getName() + " lacks file " + name);
+            }
+            return listed;
+        });
+        return new EditFile(name, transfer.loadBytes(blob)).decodeIds();
+    }
+}
