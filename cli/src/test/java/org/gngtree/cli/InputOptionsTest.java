@@ -111,6 +111,43 @@ class InputOptionsTest {
                         .parseHits());
     }
 
+    /** The second query has 16777217, which an import refuses. */
+    @ParameterizedTest
+    @ValueSource(strings = {".csv", ".jsonl", ".parquet"})
+    void queryFileIsRoundedLikeAJsonQuery(String extension) throws IOException {
+        Path rows = writeFile("rows.csv", "width,height\n2.5,1.5\n1.5,2.5\n3.5,4.5\n");
+        Path roundedQueries = writeFile("rounded.jsonl", """
+                {"type": "knn", "vector": [1.5, 2], "k": 3}
+                {"type": "knn", "vector": [3.5, 16777216], "k": 3}
+                """);
+
+        assertThat(runInProcess(
+                                "local",
+                                "scan",
+                                rows,
+                                "--file",
+                                ANGULAR_FILE.resolveSibling("schema-large" + extension),
+                                "--k=3")
+                        .parseHits())
+                .isEqualTo(runInProcess("local", "scan", rows, "--file", roundedQueries)
+                        .parseHits());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'width,height,Width/1.5,2.5,3.5', several columns named 'width'",
+        "'width,height/1.5,2.5/,/3.5,4.5', has only empty cells",
+        "'width,height/mm,mm/1.5,2.5', --query-units-row",
+        "'# probes/1.5,2.5', --query-header=false",
+        "'0,1/1.5,2.5', --query-header=true"
+    })
+    void refusalOfQueryFileNamesTheCause(String lines, String expectedCause) throws IOException {
+        Path rows = writeFile("rows.csv", "width,height\n2.5,1.5\n1.5,2.5\n");
+
+        runInProcess("local", "scan", rows, "--file", writeFile("queries.csv", lines.replace('/', '\n')), "--k=1")
+                .assertFailure(expectedCause);
+    }
+
     private static void assertNearestRow(long expectedId, double expectedSquaredDistance, Object... arguments) {
         JsonNode answer = runInProcess(arguments).parseJson();
 

@@ -120,6 +120,13 @@ class TextRowsTest {
                 .isInstanceOf(InvalidVectorFileException.class);
     }
 
+    @Test
+    @ExpectedToFail(value = "K7: an unsorted header of numbers equals a row", withExceptions = AssertionError.class)
+    void refusesUnsortedHeaderOfNumbers() {
+        assertThatThrownBy(() -> readValues("451.5,450.5,452.5\n0.5,0.25,1.5\n", null))
+                .isInstanceOf(InvalidVectorFileException.class);
+    }
+
     private long countRows(String secondName, String firstText, String secondText, String labelColumn)
             throws IOException {
         List<InputFile> inputs = new ArrayList<>();

@@ -284,7 +284,7 @@ public final class ColumnBinding {
     private InvalidVectorFileException createMissingColumnError(String name) {
         String advice = "";
         if (!table.hasNames) {
-            advice = ", because no header was found (see --header)";
+            advice = ", because its rows are arrays, or text without a header (see --header)";
         } else if (options.schema() != null) {
             advice = ". If it has another name, pass --column-map '" + name + "=COLUMN'"
                     + (valueColumns.listNames().contains(name)
