@@ -30,6 +30,12 @@ value, so the parser counts columns as it goes: 32 MiB of tiny ones would take g
 The Python client avoids `np.asarray`, which turns integers into float64 as soon as one is missing, and refuses a float of 2^53
 or more. The Java client reads every untyped integer as `Long`, so that a column's values have one class.
 
+## Files
+
+The command sends the parsed columns through the same JSON request as the clients, and a worker encodes them directly. Both yield the same column
+file, so either route can resume the other. To recognize a held file in another format, the command computes that file's checksum over the label
+and all attributes. Comparing the labels alone would refuse every copy of a file with attributes, or skip one whose attributes were corrected.
+
 ## Cost
 
 The Java client imported 500,000 rows of dimension 64 from memory into three workers on loopback. All processes shared eight

@@ -31,6 +31,11 @@ stored. Letting each task read the first file's header, as before, recorded noth
 
 A `row_count` was verified by the task that stores a file's last chunk. That missed a count of 0, and a repeated load whose lower count ends at a
 stored chunk. Both have a count that is a multiple of the chunk size, so exactly those files get a task that only counts.
+That was not enough: the node that plans the tasks reads its own catalog replica, which can lag behind the first load. It then planned the stored chunk as
+missing, the worker skipped it, and nobody counted. A worker that finds a file's last chunk stored now compares the chunks and counts the rows itself.
+
+A first import may state a label or attributes without naming the vector. Treating that as a schema without names refused every table, so the
+load passes those columns to the proposal as options.
 
 ## Datasets of earlier releases
 

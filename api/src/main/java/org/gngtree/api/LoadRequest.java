@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * the chunks are numbered from 0 across the files. The read options are those of {@code gngtree dataset import}.
  *
  * @param columnMap the files' name of a column, by its name in the schema
+ * @param attributeColumns attributes beside the schema's, each as {@code NAME} or {@code NAME:TYPE}
  */
 public record LoadRequest(
         @JsonProperty(required = true) List<SourceFile> files,
@@ -25,7 +26,8 @@ public record LoadRequest(
         @Nullable Map<String, String> columnMap,
         @Nullable String separator,
         @Nullable Boolean unitsRow,
-        @Nullable Boolean allowIntegerColumns) {
+        @Nullable Boolean allowIntegerColumns,
+        @Nullable List<String> attributeColumns) {
 
     /** Uses the defaults of the other read options. */
     public LoadRequest(
@@ -44,6 +46,7 @@ public record LoadRequest(
                 header,
                 decimalComma,
                 s3,
+                null,
                 null,
                 null,
                 null,

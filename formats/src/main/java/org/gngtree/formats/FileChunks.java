@@ -3,9 +3,13 @@ package org.gngtree.formats;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.ImportSession;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnBuilder;
@@ -57,10 +61,7 @@ public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
             throws IOException {
         VectorFile file = cursor.getFile();
         int count = getRowCount(index);
-        List<ColumnBuilder> attributes = file.getSchema().attributeColumns().stream()
-                .map(column ->
-                        new ColumnBuilder(AttributeType.valueOf(column.type().name())))
-                .toList();
+        List<ColumnBuilder> attributes = createBuilders(file.getSchema());
         // A column of long texts is refused after one batch, before a whole chunk of them exhausts the heap.
         int batchRowCount = file.getSchema().labelColumn() == null && attributes.isEmpty()
                 ? count
@@ -72,6 +73,12 @@ public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
                     firstRow, Math.min(batchRowCount, count - row), destination, row * file.dimension(), attributes);
             checkLabels(file, firstRow, batchLabels, maxLabelBytes);
             labels.addAll(batchLabels);
+            if (attributes.stream().mapToLong(ColumnBuilder::countBytes).sum() > ImportSession.MAX_CHUNK_BYTES) {
+                throw new InvalidVectorFileException(
+                        file.input().getLocation(),
+                        "has more than " + ImportSession.MAX_CHUNK_BYTES + " bytes of attributes in " + count
+                                + " consecutive rows; omit the longest columns");
+            }
         }
         cursor.checkUnchanged();
         return new Chunk(
@@ -80,7 +87,27 @@ public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
                 attributes.stream().map(ColumnBuilder::buildColumn).toList());
     }
 
-    private static void checkLabels(VectorFile file, long firstRow, List<String> labels, int maxLabelBytes)
+    /** Returns a builder for each attribute column of {@code schema}. */
+    public static List<ColumnBuilder> createBuilders(DatasetSchema schema) {
+        return schema.attributeColumns().stream()
+                .map(column ->
+                        new ColumnBuilder(AttributeType.valueOf(column.type().name())))
+                .toList();
+    }
+
+    /** Returns the columns of the result of {@link #createBuilders} by their normalized names, in a modifiable map. */
+    public static Map<String, AttributeColumn> buildColumns(DatasetSchema schema, List<ColumnBuilder> builders) {
+        Map<String, AttributeColumn> columns = new HashMap<>();
+        for (int index = 0; index < builders.size(); index++) {
+            columns.put(
+                    DatasetSchema.normalizeName(
+                            schema.attributeColumns().get(index).name()),
+                    builders.get(index).buildColumn());
+        }
+        return columns;
+    }
+
+    static void checkLabels(VectorFile file, long firstRow, List<String> labels, int maxLabelBytes)
             throws InvalidVectorFileException {
         for (int row = 0; row < labels.size(); row++) {
             int labelBytes = labels.get(row).getBytes(StandardCharsets.UTF_8).length;

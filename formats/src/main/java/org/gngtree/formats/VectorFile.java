@@ -214,7 +214,7 @@ public record VectorFile(InputFile input, ReadOptions options, long rowCount, Li
                     : null;
         }
 
-        VectorFile getFile() {
+        public VectorFile getFile() {
             return VectorFile.this;
         }
 
@@ -227,7 +227,8 @@ public record VectorFile(InputFile input, ReadOptions options, long rowCount, Li
         }
 
         /** Also adds the rows' attributes to {@code attributes}, which has a builder for each of the schema, or none. */
-        List<String> readRows(long firstRow, int count, float[] destination, int offset, List<ColumnBuilder> attributes)
+        public List<String> readRows(
+                long firstRow, int count, float[] destination, int offset, List<ColumnBuilder> attributes)
                 throws IOException {
             List<Consumer<@Nullable Object>> consumers = createConsumers(options, attributes);
             List<String> labels = new ArrayList<>();

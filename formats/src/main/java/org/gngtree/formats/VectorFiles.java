@@ -13,8 +13,13 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.apache.commons.io.function.IOSupplier;
 import org.gngtree.api.DatasetSchema;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.AttributeType;
+import org.gngtree.core.attributes.ColumnBuilder;
+import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.reader.DecoderLimit;
@@ -112,6 +117,21 @@ public final class VectorFiles implements RowSource {
     /** Every block but the last has {@code maxBlockRowCount} rows, wherever the files end. */
     @Override
     public void readBlocks(int maxBlockRowCount, BlockConsumer consumer) throws IOException {
+        readBlocks(maxBlockRowCount, /* keepsColumns= */ false, (block, _) -> consumer.acceptBlock(block));
+    }
+
+    /** Like {@link #readBlocks}, with each block's label and attribute columns under the names of a {@link ColumnSet}. */
+    public void readBlocksWithColumns(
+            int maxBlockRowCount, IOBiConsumer<RowBlock, Map<String, AttributeColumn>> consumer) throws IOException {
+        readBlocks(maxBlockRowCount, /* keepsColumns= */ true, consumer);
+    }
+
+    private void readBlocks(
+            int maxBlockRowCount, boolean keepsColumns, IOBiConsumer<RowBlock, Map<String, AttributeColumn>> consumer)
+            throws IOException {
+        DatasetSchema schema = keepsColumns ? getSchema() : DatasetSchema.createUnnamed(getDimension());
+        List<ColumnBuilder> attributes = FileChunks.createBuilders(schema);
+        ColumnBuilder labels = new ColumnBuilder(AttributeType.STRING);
         int dimension = getDimension();
         long totalRowCount = getRowCount();
         long firstId = 0;
@@ -127,11 +147,22 @@ public final class VectorFiles implements RowSource {
                         values = new float[Math.multiplyExact(blockRowCount, dimension)];
                     }
                     int rowCount = (int) Math.min(blockRowCount - filledRowCount, file.rowCount() - rowNumber);
-                    cursor.readRows(rowNumber, rowCount, values, filledRowCount * dimension);
+                    List<String> newLabels =
+                            cursor.readRows(rowNumber, rowCount, values, filledRowCount * dimension, attributes);
+                    if (keepsColumns) {
+                        FileChunks.checkLabels(file, rowNumber, newLabels, AttributeColumn.MAX_STRING_BYTES);
+                        newLabels.forEach(labels::addText);
+                    }
                     rowNumber += rowCount;
                     filledRowCount += rowCount;
                     if (filledRowCount == blockRowCount) {
-                        consumer.acceptBlock(RowBlock.wrap(dimension, firstId, values));
+                        Map<String, AttributeColumn> columns = FileChunks.buildColumns(schema, attributes);
+                        if (schema.labelColumn() != null) {
+                            columns.put(ColumnSet.LABEL_NAME, labels.buildColumn());
+                        }
+                        consumer.accept(RowBlock.wrap(dimension, firstId, values), columns);
+                        attributes = FileChunks.createBuilders(schema);
+                        labels = new ColumnBuilder(AttributeType.STRING);
                         firstId += blockRowCount;
                         filledRowCount = 0;
                     }

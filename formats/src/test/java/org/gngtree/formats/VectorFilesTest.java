@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,8 @@ import org.gngtree.formats.generator.Distribution;
 import org.gngtree.formats.generator.RowGenerator;
 import org.gngtree.formats.matrix.FbinFormat;
 import org.gngtree.formats.reader.InvalidVectorFileException;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,28 @@ class VectorFilesTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void blocksCarryTheColumnsOfTheirRowsAcrossFiles() throws IOException {
+        VectorFiles files = VectorFiles.open(
+                List.of(
+                        LocalFile.describeFile(
+                                Files.writeString(directory.resolve("1.csv"), "name,x,Finger\na,0.5,1\n")),
+                        LocalFile.describeFile(
+                                Files.writeString(directory.resolve("2.csv"), "finger,x,name\n,1.5,b\n3,2.5,c\n"))),
+                ReadOptions.DEFAULT.toBuilder()
+                        .setLabelColumn("name")
+                        .setAttributeColumns(List.of("Finger"))
+                        .build());
+        List<String> blocks = new ArrayList<>();
+
+        files.readBlocksWithColumns(
+                2,
+                (_, columns) -> blocks.add(columns.get("label").viewValues() + " "
+                        + columns.get("finger").viewValues()));
+
+        assertThat(blocks).containsExactly("[a, b] [1, null]", "[c] [3]");
+    }
 
     @Test
     void concatenatesFormatsInArgumentOrder() throws IOException {

@@ -5,7 +5,9 @@ import java.io.InterruptedIOException;
 import java.nio.FloatBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -14,12 +16,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.ProgressBar;
 import org.gngtree.client.ChunkUploader;
 import org.gngtree.client.GngTreeClient;
+import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.reader.ReadOptions;
@@ -52,14 +56,30 @@ final class ChunkTransfer {
         return plan.getLast().getEndIndex();
     }
 
+    /** Returns null if {@code chunk} has neither labels nor attributes. */
+    private static @Nullable ChunkColumns viewColumns(DatasetSchema schema, FileChunks.Chunk chunk) {
+        if (chunk.labels().isEmpty() && chunk.attributes().isEmpty()) {
+            return null;
+        }
+        Map<String, List<@Nullable Object>> attributes = new LinkedHashMap<>();
+        for (AttributeColumn column : chunk.attributes()) {
+            attributes.put(schema.attributeColumns().get(attributes.size()).name(), column.viewValues());
+        }
+        return new ChunkColumns(
+                chunk.labels().isEmpty() ? null : chunk.labels(), attributes.isEmpty() ? null : attributes);
+    }
+
     /** Reads the files in this process. */
-    void uploadChunks(boolean labelled) throws IOException {
+    void uploadChunks() throws IOException {
         Set<Integer> storedIndexes = Set.copyOf(session.storedChunkIndexes());
         int dimension = files.getFirst().dimension();
         long maxFileRowCount =
                 files.stream().mapToLong(VectorFile::rowCount).max().orElseThrow();
         float[] values = new float[(int) Math.min(maxFileRowCount, session.maxChunkRowCount()) * dimension];
-        int maxRowBytes = dimension * Float.BYTES + (labelled ? ChunkColumns.MAX_LABEL_BYTES : 0);
+        DatasetSchema schema = files.getFirst().getSchema();
+        boolean hasColumns =
+                schema.labelColumn() != null || !schema.attributeColumns().isEmpty();
+        int maxRowBytes = dimension * Float.BYTES + (hasColumns ? ChunkColumns.MAX_LABEL_BYTES : 0);
 
         long startNanos = System.nanoTime();
         try (ChunkUploader uploader = new ChunkUploader(client, session, maxRowBytes);
@@ -68,14 +88,9 @@ final class ChunkTransfer {
                 FileChunks chunks = plan.get(fileIndex);
                 try (VectorFile.RowCursor cursor = files.get(fileIndex).openCursor()) {
                     for (int index : chunks.listMissingIndexes(storedIndexes)) {
-                        List<String> labels = chunks.readChunk(cursor, index, ChunkColumns.MAX_LABEL_BYTES, values)
-                                .labels();
+                        FileChunks.Chunk chunk = chunks.readChunk(cursor, index, ChunkColumns.MAX_LABEL_BYTES, values);
                         FloatBuffer rows = FloatBuffer.wrap(values, 0, chunks.getRowCount(index) * dimension);
-                        uploader.startUpload(
-                                index,
-                                names.get(fileIndex),
-                                rows,
-                                labels.isEmpty() ? null : new ChunkColumns(labels, null));
+                        uploader.startUpload(index, names.get(fileIndex), rows, viewColumns(schema, chunk));
                         if (System.nanoTime() - startNanos > PROGRESS_INTERVAL.toNanos()) {
                             reportProgress(progressBar, index);
                         }
@@ -124,7 +139,8 @@ final class ChunkTransfer {
                 options.columnMap(),
                 options.separator(),
                 options.hasUnitsRow(),
-                options.allowsIntegerColumns());
+                options.allowsIntegerColumns(),
+                options.attributeColumns());
     }
 
     private static boolean awaitLoad(CompletableFuture<Void> load) throws IOException {

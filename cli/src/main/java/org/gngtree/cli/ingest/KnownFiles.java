@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.shard.LabelChecksum;
 import org.gngtree.core.shard.RowChecksum;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.storage.InputFile;
@@ -111,6 +110,6 @@ final class KnownFiles {
         return new FileIdentity.ChunkChecksums(
                 rowCount,
                 Long.toHexString(RowChecksum.sumRows(RowBlock.wrap(dimension, 0, rows.values()))),
-                rows.labels().isEmpty() ? null : Long.toHexString(LabelChecksum.hashLabels(rows.labels())));
+                rows.computeColumnChecksum(rowCount));
     }
 }

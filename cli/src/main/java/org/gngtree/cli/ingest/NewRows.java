@@ -15,7 +15,6 @@ import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.gngtree.core.shard.LabelChecksum;
 import org.gngtree.formats.VectorFile;
 
 /** Parses the new files of a command once, and keeps 8 bytes per row: in memory, or in a temporary file above 64 MiB. */
@@ -90,9 +89,7 @@ final class NewRows implements AutoCloseable {
                     int batchRowCount = (int) Math.min(BATCH_ROW_COUNT, rowCount - firstRow);
                     RowRange rows = RowRange.readRows(cursor, firstRow, batchRowCount, file.dimension());
                     for (int index = 0; index < batchRowCount; index++) {
-                        long labelHash = includesLabels && !rows.labels().isEmpty()
-                                ? LabelChecksum.hashLabels(List.of(rows.labels().get(index)))
-                                : 0;
+                        long labelHash = includesLabels ? rows.hashLabel(index) : 0;
                         remaining.setAtIndex(
                                 ValueLayout.JAVA_LONG,
                                 firstRow + index,

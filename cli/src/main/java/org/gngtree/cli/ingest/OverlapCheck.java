@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportSession;
-import org.gngtree.core.shard.LabelChecksum;
 import org.gngtree.formats.VectorFile;
 
 /**
@@ -113,10 +112,9 @@ final class OverlapCheck implements AutoCloseable {
         for (Map.Entry<Long, List<FileIdentity>> entry : candidates.entrySet()) {
             int endRow = entry.getKey().intValue();
             checksum += rows.sumRows(firstRow, endRow);
-            List<String> labels =
-                    rows.labels().isEmpty() ? List.of() : rows.labels().subList(0, endRow);
+
             for (FileIdentity known : entry.getValue()) {
-                if (matchesChunk(known.chunks().getFirst(), checksum, labels)) {
+                if (matchesChunk(known.chunks().getFirst(), checksum, rows, endRow)) {
                     throw createError(file, known, "has the same first " + endRow + " rows");
                 }
             }
@@ -124,11 +122,15 @@ final class OverlapCheck implements AutoCloseable {
         }
     }
 
-    private static boolean matchesChunk(FileIdentity.ChunkChecksums chunk, long rowChecksum, List<String> labels) {
-        return chunk.rowChecksum().equals(Long.toHexString(rowChecksum))
-                && (chunk.labelChecksum() == null
-                        || labels.isEmpty()
-                        || chunk.labelChecksum().equals(Long.toHexString(LabelChecksum.hashLabels(labels))));
+    private static boolean matchesChunk(
+            FileIdentity.ChunkChecksums chunk, long rowChecksum, RowRange rows, int rowCount) {
+        if (!chunk.rowChecksum().equals(Long.toHexString(rowChecksum))) {
+            return false;
+        }
+        String columnChecksum = rows.computeColumnChecksum(rowCount);
+        return chunk.labelChecksum() == null
+                || columnChecksum == null
+                || chunk.labelChecksum().equals(columnChecksum);
     }
 
     private void compareStoredRows(List<FileIdentity> heldFiles) throws IOException {

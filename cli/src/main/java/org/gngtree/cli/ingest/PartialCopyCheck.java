@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.gngtree.core.shard.LabelChecksum;
 import org.gngtree.formats.VectorFile;
 
 /** Refuses two new files of one command if one starts with the rows and labels of the other. See journal/file-identity.md. */
@@ -79,10 +78,8 @@ final class PartialCopyCheck {
     }
 
     private static long hashRow(RowRange rows, int index) {
-        long labelHash = rows.labels().isEmpty()
-                ? 0
-                : LabelChecksum.hashLabels(List.of(rows.labels().get(index)));
+
         // The odd factor makes a sum of these hashes depend on the order of the labels.
-        return rows.sumRows(index, index + 1) + labelHash * (2 * (rows.firstRow() + index) + 1);
+        return rows.sumRows(index, index + 1) + rows.hashLabel(index) * (2 * (rows.firstRow() + index) + 1);
     }
 }

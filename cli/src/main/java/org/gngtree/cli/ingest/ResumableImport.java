@@ -126,7 +126,7 @@ final class ResumableImport {
         if (settings.readsOnWorkers()) {
             transfer.loadOnWorkers(settings.createS3Settings(), this::readSession);
         } else {
-            transfer.uploadChunks(Boolean.TRUE.equals(request.labelled()));
+            transfer.uploadChunks();
         }
         condition.checkFiles();
         return client.commitImport(session.id(), transfer.getChunkCount());

@@ -4,12 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -20,6 +19,7 @@ import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.SequenceDigest;
 import org.gngtree.cluster.catalog.StoredChunk;
+import org.gngtree.cluster.column.ColumnEncoder;
 import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.column.ColumnUpload;
 import org.gngtree.cluster.membership.NodeContext;
@@ -30,7 +30,6 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.attributes.AttributeColumn;
-import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.VectorFile;
@@ -232,16 +231,21 @@ public final class FileLoader {
     private void loadChunk(Task task, VectorFile.RowCursor cursor, int index, int dimension) {
         int rowCount = task.chunks().getRowCount(index);
         long rowBytes = (long) rowCount * dimension * Float.BYTES;
-        long maxLabelBytes = Objects.requireNonNull(task.options().schema()).labelColumn() == null
-                ? 0
-                : Math.min((long) rowCount * ChunkColumns.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES);
+        DatasetSchema schema = cursor.getFile().getSchema();
+        long maxColumnBytes =
+                schema.labelColumn() == null && schema.attributeColumns().isEmpty()
+                        ? 0
+                        : Math.min((long) rowCount * ChunkColumns.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES);
         try (MemoryBudget.Reservation reservation = node.memory()
-                .reserveBytes(MemoryPool.IMPORTS, READ_BUFFER_BYTES + rowBytes + LABEL_COPY_COUNT * maxLabelBytes)) {
+                .reserveBytes(MemoryPool.IMPORTS, READ_BUFFER_BYTES + rowBytes + LABEL_COPY_COUNT * maxColumnBytes)) {
             FileChunks.Chunk chunk = sources.runRead(() -> readChunk(task, cursor, index));
             reservation.forceResize(rowBytes
                     + LABEL_COPY_COUNT
-                            * chunk.labels().stream().mapToLong(String::length).sum());
-            storeChunk(task, index, chunk, rowCount);
+                            * (chunk.labels().stream().mapToLong(String::length).sum()
+                                    + chunk.attributes().stream()
+                                            .mapToLong(AttributeColumn::countBytes)
+                                            .sum()));
+            storeChunk(task, schema, index, chunk, rowCount);
         }
     }
 
@@ -257,12 +261,27 @@ public final class FileLoader {
         return chunk;
     }
 
-    private void storeChunk(Task task, int index, FileChunks.Chunk chunk, int rowCount) {
-        List<StoredChunk> stored = new ArrayList<>();
+    private static ColumnSet encodeColumns(DatasetSchema schema, int index, FileChunks.Chunk chunk) {
+        ColumnEncoder encoder = new ColumnEncoder(index);
         if (!chunk.labels().isEmpty()) {
-            ColumnSet columns = ColumnSet.fromColumns(
-                    Map.of(ColumnSet.LABEL_NAME, AttributeColumn.copyValues(AttributeType.STRING, chunk.labels())));
-            ColumnUpload upload = ColumnUpload.encodeFile(task.importId(), index, columns);
+            encoder.addLabels(chunk.labels());
+        }
+        for (int column = 0; column < chunk.attributes().size(); column++) {
+            encoder.addAttribute(
+                    schema.attributeColumns().get(column), chunk.attributes().get(column));
+        }
+        return encoder.buildColumns();
+    }
+
+    private void storeChunk(Task task, DatasetSchema schema, int index, FileChunks.Chunk chunk, int rowCount) {
+        List<StoredChunk> stored = new ArrayList<>();
+        if (!chunk.labels().isEmpty() || !chunk.attributes().isEmpty()) {
+            ColumnSet columns =
+                    node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> encodeColumns(schema, index, chunk));
+            ColumnUpload upload = node.scheduler()
+                    .runWork(
+                            Scheduler.WorkClass.BACKGROUND,
+                            () -> ColumnUpload.encodeFile(task.importId(), index, columns));
             stored.add(columnStore
                     .storeColumns(task.revision(), upload)
                     .withDigest(node.scheduler()

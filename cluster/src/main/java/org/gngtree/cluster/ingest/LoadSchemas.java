@@ -53,12 +53,10 @@ final class LoadSchemas {
         if (firstFiles.isEmpty()) {
             return options.withSchema(known);
         }
-        boolean hasNoSchema = isFirstImport
-                && stated.vectorColumns().isEmpty()
-                && (stated.labelColumn() == null || request.labelColumn() != null)
-                && stated.attributeColumns().isEmpty();
-        Task task = new Task(
-                firstFiles, options.withSchema(hasNoSchema ? null : known), SourceReader.convertSettings(request.s3()));
+        ReadOptions proposalOptions = isFirstImport && stated.vectorColumns().isEmpty()
+                ? addValueColumns(options, stated)
+                : options.withSchema(known);
+        Task task = new Task(firstFiles, proposalOptions, SourceReader.convertSettings(request.s3()));
         DatasetSchema schema = WorkerLossLimit.runTasks(
                         node,
                         openImport.id(),
@@ -80,6 +78,16 @@ final class LoadSchemas {
         return options.withSchema(schema);
     }
 
+    /** Requests the label and the attributes of {@code stated} as options, so that the default vector omits them. */
+    private static ReadOptions addValueColumns(ReadOptions options, DatasetSchema stated) {
+        List<String> attributeColumns = new ArrayList<>(options.attributeColumns());
+        stated.attributeColumns().forEach(column -> attributeColumns.add(column.name() + ":" + column.type()));
+        return options.toBuilder()
+                .setLabelColumn(options.labelColumn() == null ? stated.labelColumn() : options.labelColumn())
+                .setAttributeColumns(attributeColumns)
+                .build();
+    }
+
     /** Returns the first file with rows of each format, among which is the first table. */
     private static List<LoadRequest.SourceFile> selectFirstFiles(LoadRequest request) {
         Map<Optional<VectorFormat>, LoadRequest.SourceFile> filesByFormat = new LinkedHashMap<>();
@@ -96,6 +104,7 @@ final class LoadSchemas {
                 .setVectorColumns(ImportLimits.validateList("vector_columns", request.vectorColumns()))
                 .setIgnoredColumns(ImportLimits.validateList("ignored_columns", request.ignoredColumns()))
                 .setLabelColumn(request.labelColumn())
+                .setAttributeColumns(ImportLimits.validateList("attribute_columns", request.attributeColumns()))
                 .setColumnMap(columnMap)
                 .setSeparator(request.separator())
                 .setHasHeader(request.header())
