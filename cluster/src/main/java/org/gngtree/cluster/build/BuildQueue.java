@@ -12,6 +12,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.publish.RowFilePlan;
+import org.gngtree.cluster.build.workspace.BuildColumns;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.ProgressReporter;
@@ -156,7 +157,8 @@ public final class BuildQueue {
                 node,
                 specification.toTreeParameters(),
                 specification.rowCount(),
-                catalog.requireDataset(specification.dataset()).dimension());
+                catalog.requireDataset(specification.dataset()).dimension(),
+                BuildColumns.fromCatalog(catalog, build));
         leadership.commitCommand(new BuildCommands.StartBuild(
                 build.id(),
                 limit,
@@ -177,7 +179,8 @@ public final class BuildQueue {
         long rowCount = specification.rowCount();
         long requiredBytes =
                 BuildSizing.estimateDiskBytes(specification.toTreeParameters(), rowCount, dimension, replicaCount)
-                        + RowFilePlan.fromExecutionPlan(specification.plan()).estimateDiskBytes(rowCount, dimension);
+                        + RowFilePlan.fromExecutionPlan(specification.plan()).estimateDiskBytes(rowCount, dimension)
+                        + BuildColumns.fromCatalog(catalog, build).estimateEncodedBytes(rowCount) * (replicaCount + 1);
         return space.getTotalBytes() >= requiredBytes
                 ? Optional.empty()
                 : Optional.of(

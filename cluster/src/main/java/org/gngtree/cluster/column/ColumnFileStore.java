@@ -40,6 +40,7 @@ public final class ColumnFileStore {
     }
 
     public void registerHandlers() {
+        ChunkColumnService.registerHandlers(node, store);
         ReplyAdmission admission = new ReplyAdmission(node.memory(), node.rpc());
         node.rpc().registerAsyncHandler(READ, request -> {
             long idCount = request.files().stream()

@@ -22,6 +22,7 @@ import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.migration.ShardFileReader;
+import org.gngtree.core.shard.ColumnEncoder;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
@@ -94,7 +95,7 @@ public final class ShardConverter {
                     source -> ShardFileReader.readSubtrees(source, shardName, summary));
             String indexName = key.getIndexName(shardIndex);
             try (ShardFiles files = new ShardFiles(store, build, indexName, expectedBytes, subtrees)) {
-                files.writeFiles(file, node.memory());
+                files.writeFiles(file, ColumnEncoder.NONE, node.memory());
                 Blob index = file.commitAs(indexName);
                 files.commitCacheFiles();
                 return index;

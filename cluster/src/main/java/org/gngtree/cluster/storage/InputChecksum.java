@@ -2,22 +2,25 @@ package org.gngtree.cluster.storage;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.core.attributes.AttributeChecksum;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.RowChecksum;
 
 /**
- * Two checksums of the same rows as they were read from chunks, which link a tree to what was imported. The checksums of
+ * Checksums of the same rows as they were read from chunks, which link a tree to what was imported. The checksums of
  * disjoint sets of rows add up.
  *
  * @param rowChecksum the {@link RowChecksum} with the ids of the dataset, as a manifest has it
  * @param chunkChecksum the row checksum with ids that count from the first of each chunk, as an import records it, weighted by
  *     the first id of the chunk
+ * @param attributeChecksum the {@link AttributeChecksum} of the column files, if they were read
  */
-public record InputChecksum(long rowChecksum, long chunkChecksum) {
-    public static final InputChecksum EMPTY = new InputChecksum(0, 0);
+public record InputChecksum(long rowChecksum, long chunkChecksum, long attributeChecksum) {
+    public static final InputChecksum EMPTY = new InputChecksum(0, 0, 0);
 
     /** Returns the checksums of {@code rows}, which belong to {@code chunk}. */
     public static InputChecksum sumRows(Chunk chunk, RowBlock rows) {
@@ -29,11 +32,14 @@ public record InputChecksum(long rowChecksum, long chunkChecksum) {
             rowSum += Hashes.combine(hash, rows.getIds()[row]);
             chunkSum += Hashes.combine(hash, rows.getIds()[row] - chunk.firstId());
         }
-        return new InputChecksum(rowSum, chunkSum * getWeight(chunk));
+        return new InputChecksum(rowSum, chunkSum * getWeight(chunk), 0);
     }
 
     public InputChecksum addChecksum(InputChecksum other) {
-        return new InputChecksum(rowChecksum + other.rowChecksum, chunkChecksum + other.chunkChecksum);
+        return new InputChecksum(
+                rowChecksum + other.rowChecksum,
+                chunkChecksum + other.chunkChecksum,
+                attributeChecksum + other.attributeChecksum);
     }
 
     /** Given that these are the checksums of {@code input}, describes how {@code manifest} differs from the imported rows. */
@@ -49,6 +55,16 @@ public record InputChecksum(long rowChecksum, long chunkChecksum) {
                 ? Optional.empty()
                 : Optional.of("the " + manifest.getRowCount() + " rows of the leaves differ from the " + inputRowCount
                         + " input rows");
+    }
+
+    /** Given that the column files were read, describes how the attributes of {@code manifest} differ from them. */
+    public Optional<String> findAttributeMismatch(Manifest manifest) {
+        long indexed = IntStream.range(0, manifest.getPlan().getShardCount())
+                .mapToLong(shard -> manifest.getSummary(shard).getAttributeChecksum())
+                .sum();
+        return indexed == attributeChecksum
+                ? Optional.empty()
+                : Optional.of("the labels and attributes of the index differ from those of the input rows");
     }
 
     /** An odd factor is invertible, so it loses no difference. */

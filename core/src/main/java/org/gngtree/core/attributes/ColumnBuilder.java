@@ -150,7 +150,8 @@ public final class ColumnBuilder {
         appendText(bytes, 0, bytes.length);
     }
 
-    private void appendText(byte[] bytes, int offset, int size) {
+    /** Adds UTF-8 text of a stored string column, without validation. */
+    public void appendText(byte[] bytes, int offset, int size) {
         int start = offsets[rowCount];
         if (rowCount + 2 > offsets.length) {
             offsets = Arrays.copyOf(offsets, computeCapacity(rowCount + 2));
@@ -162,7 +163,8 @@ public final class ColumnBuilder {
         offsets[++rowCount] = start + size;
     }
 
-    private void appendNumber(long value) {
+    /** Adds an integer or an epoch day of a stored column of this type, without validation. */
+    public void appendNumber(long value) {
         if (rowCount == numbers.length) {
             numbers = Arrays.copyOf(numbers, computeCapacity(rowCount + 1));
         }

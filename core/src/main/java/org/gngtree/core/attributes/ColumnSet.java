@@ -1,5 +1,6 @@
 package org.gngtree.core.attributes;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,17 @@ public record ColumnSet(SortedMap<String, AttributeColumn> columns) implements F
     @Override
     public int countRows() {
         return columns.sequencedValues().getFirst().countRows();
+    }
+
+    /** Returns the rows with the indexes {@code rows}, in that order. */
+    public ColumnSet copyRows(int[] rows) {
+        SortedMap<String, AttributeColumn> copies = new TreeMap<>();
+        columns.forEach((name, column) -> {
+            ColumnBuilder copy = new ColumnBuilder(column.type());
+            Arrays.stream(rows).forEach(row -> copy.addRow(column, row));
+            copies.put(name, copy.buildColumn());
+        });
+        return new ColumnSet(copies);
     }
 
     public long countBytes() {

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -44,6 +45,10 @@ public final class Condition implements RowFilter {
 
     public boolean acceptsNull() {
         return operator == Operator.IS_NULL;
+    }
+
+    boolean acceptsValue(@Nullable Object value) {
+        return acceptsRow(AttributeColumn.copyValues(column.type(), Collections.singletonList(value)), 0);
     }
 
     /** Tests an integer or an epoch day. */

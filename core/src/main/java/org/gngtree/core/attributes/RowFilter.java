@@ -3,7 +3,9 @@ package org.gngtree.core.attributes;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A typed predicate on the label and the attributes of a row. Immutable, with equality by value. */
 public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.Any {
@@ -48,6 +50,15 @@ public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.An
             }
         }
         return rows;
+    }
+
+    /** Tests one row. {@code valueFinder} returns its value in a column as {@link AttributeColumn#getValue} does. */
+    default boolean acceptsRow(Function<ColumnSelector, @Nullable Object> valueFinder) {
+        return switch (this) {
+            case Condition condition -> condition.acceptsValue(valueFinder.apply(condition.getColumn()));
+            case All all -> all.operands.stream().allMatch(operand -> operand.acceptsRow(valueFinder));
+            case Any any -> any.operands.stream().anyMatch(operand -> operand.acceptsRow(valueFinder));
+        };
     }
 
     /** Returns the form for messages, which is empty for {@link All#ROWS}. Equal filters have equal bytes. */

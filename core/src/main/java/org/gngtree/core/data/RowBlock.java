@@ -62,6 +62,11 @@ public final class RowBlock {
         return values;
     }
 
+    /** Returns a block that shares the ids and values of this one, which must no longer change, and has its own, empty payloads. */
+    public RowBlock shareRows() {
+        return new RowBlock(dimension, ids, values, rowCount);
+    }
+
     /** Returns null if no row of this block has ever had a payload. */
     public @Nullable RowPayloads findPayloads() {
         return payloads;

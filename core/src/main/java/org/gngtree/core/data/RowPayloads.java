@@ -22,6 +22,15 @@ public final class RowPayloads {
         return handles;
     }
 
+    /** Returns the backing array of the payloads, which is replaced on growth. */
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    public int getOffset(int row) {
+        return (int) (handles[row] >>> Integer.SIZE);
+    }
+
     public int getSize(int row) {
         return (int) handles[row];
     }
@@ -35,6 +44,19 @@ public final class RowPayloads {
     public void readPayload(int row, ByteBuffer source, int payloadSize) {
         int offset = allocatePayload(row, payloadSize);
         source.get(bytes, offset, payloadSize);
+    }
+
+    /** Sets the payloads of {@code rowCount} rows from {@code firstRow} on. Each is a LEB128 size and that many bytes of {@code source}. */
+    public void readPayloads(int firstRow, int rowCount, ByteBuffer source) {
+        int start = source.position();
+        for (int row = firstRow; row < firstRow + rowCount; row++) {
+            int payloadSize = (int) Buffers.getVarint(source);
+            handles[row] = ((long) (size + source.position() - start) << Integer.SIZE) | payloadSize;
+            source.position(source.position() + payloadSize);
+        }
+        // The sizes are copied too, which allows one copy for all rows.
+        int offset = allocateBytes(source.position() - start);
+        source.get(start, bytes, offset, size - offset);
     }
 
     void copyPayload(@Nullable RowPayloads source, int sourceRow, int row) {
@@ -56,17 +78,18 @@ public final class RowPayloads {
         size = 0;
     }
 
-    private int getOffset(int row) {
-        return (int) (handles[row] >>> Integer.SIZE);
+    private int allocatePayload(int row, int payloadSize) {
+        int offset = allocateBytes(payloadSize);
+        handles[row] = ((long) offset << Integer.SIZE) | payloadSize;
+        return offset;
     }
 
-    private int allocatePayload(int row, int payloadSize) {
+    private int allocateBytes(int byteCount) {
         int offset = size;
-        size = Math.addExact(size, payloadSize);
+        size = Math.addExact(size, byteCount);
         if (size > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length + bytes.length / 2));
         }
-        handles[row] = ((long) offset << Integer.SIZE) | payloadSize;
         return offset;
     }
 }

@@ -1,6 +1,9 @@
 package org.gngtree.core.data;
 
 import java.io.IOException;
+import java.util.List;
+import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.attributes.PayloadEncoder;
 
 /** Input rows that can be read repeatedly. Ids ascend and may have gaps, and every value is finite. */
 public interface RowSource {
@@ -16,6 +19,11 @@ public interface RowSource {
     /** Returns the id of the last row, or -1 if there is none. */
     default long getLastId() {
         return getRowCount() - 1;
+    }
+
+    /** Returns the columns of the rows' payloads; see {@link PayloadEncoder}. By default, rows have none. */
+    default List<ColumnSelector> listColumns() {
+        return List.of();
     }
 
     /** Passes all rows in id order, in new blocks of at most {@code maxBlockRowCount} rows that the consumer owns. */

@@ -10,6 +10,7 @@ import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.core.frames.FrameEncoder;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.DurableFiles;
@@ -35,8 +36,11 @@ public final class LocalBuilder {
     private final ShardPlan plan;
     private final ShardRowStore store;
     private final Path directory;
+    private final ColumnEncoder columnEncoder;
 
-    private LocalBuilder(UpperTree tree, long shardRowCount, Path directory, ThreadBuffers buffers) {
+    private LocalBuilder(
+            UpperTree tree, long shardRowCount, Path directory, ThreadBuffers buffers, ColumnEncoder columnEncoder) {
+        this.columnEncoder = columnEncoder;
         this.tree = tree;
         this.plan = ShardPlan.pack(tree, shardRowCount);
         this.store = new ShardRowStore(tree, plan, directory, buffers);
@@ -88,7 +92,8 @@ public final class LocalBuilder {
                     limits.subtreeRowLimit());
             ThreadBuffers buffers = new ThreadBuffers(source.getDimension());
             UpperTree tree = new UpperTreeBuilder(input, pool, limits, buffers).growTree(root);
-            LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath(), buffers);
+            LocalBuilder builder = new LocalBuilder(
+                    tree, limits.shardRowCount(), staging.getPath(), buffers, new FrameEncoder(source.listColumns()));
             builder.store.addInput(input, pool);
             long shardStartNanos = System.nanoTime();
             long upperNanos = shardStartNanos - startNanos - input.getReadNanos() - builder.store.getSpillNanos();
@@ -125,7 +130,7 @@ public final class LocalBuilder {
         SquaredErrorSum squaredError = new SquaredErrorSum(subtrees, tree.getDimension());
         LocalShard files = new LocalShard(directory, shard);
         ShardSummary summary = files.writeWithoutSync(
-                ShardContent.create(IndexFormat.RELOCATABLE, subtrees, ColumnEncoder.NONE), squaredError);
+                ShardContent.create(IndexFormat.RELOCATABLE, subtrees, columnEncoder), squaredError);
         Future<Boolean> sync = syncPool.startTask(() -> {
             files.syncFiles();
             return true;

@@ -189,10 +189,7 @@ public final class RowSegments {
         }
 
         private void unpackPayloads(ByteBuffer buffer) {
-            RowPayloads payloads = scratch.requirePayloads();
-            for (int row = 0; row < scratch.getRowCount(); row++) {
-                payloads.readPayload(row, buffer, (int) Buffers.getVarint(buffer));
-            }
+            scratch.requirePayloads().readPayloads(0, scratch.getRowCount(), buffer);
         }
 
         private void distributeRows(ByteBuffer buffer) {

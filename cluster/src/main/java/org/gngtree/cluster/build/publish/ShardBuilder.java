@@ -24,6 +24,7 @@ import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.frames.FrameEncoder;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
@@ -85,9 +86,10 @@ public final class ShardBuilder {
                 .filter(previous -> !store.checkBlob(previous.blob(), Scheduler.WorkClass.DISK))
                 .ifPresent(previous -> results.removeKeys(index -> index == request.shardIndex()));
         long taskBytes = BuildSizing.estimateSubtreeBytes(
-                workspace.getInput().parameters(),
-                countRows(request),
-                workspace.getInput().dimension());
+                        workspace.getInput().parameters(),
+                        countRows(request),
+                        workspace.getInput().dimension())
+                + workspace.getInput().columns().estimateMemoryBytes(countRows(request));
         ShardResult result = results.getValue(
                 request.shardIndex(),
                 () -> TaskSlots.runInSlot(
@@ -122,14 +124,21 @@ public final class ShardBuilder {
         workspace.getValues().getShardMap(job);
         String name = job.key().getIndexName(request.shardIndex());
         long expectedBytes = BuildSizing.estimateIndexBytes(
-                workspace.getInput().parameters(),
-                countRows(request),
-                workspace.getInput().dimension());
+                        workspace.getInput().parameters(),
+                        countRows(request),
+                        workspace.getInput().dimension())
+                + workspace.getInput().columns().estimateEncodedBytes(countRows(request));
         Build build = node.getCatalog().requireBuild(job.key().id());
         try (TemporaryFile file = store.createTemporaryFile(expectedBytes);
                 ShardFiles files =
                         new ShardFiles(store, build, name, expectedBytes, buildSubtrees(workspace, request))) {
-            ShardSummary summary = recordStep(request, "Write", () -> files.writeFiles(file, node.memory()));
+            ShardSummary summary = recordStep(
+                    request,
+                    "Write",
+                    () -> files.writeFiles(
+                            file,
+                            new FrameEncoder(workspace.getInput().columns().columns()),
+                            node.memory()));
             Blob expectedBlob = request.expectedBlob();
             if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
                 throw new IllegalStateException("the rebuilt index file " + name + " differs from the original");

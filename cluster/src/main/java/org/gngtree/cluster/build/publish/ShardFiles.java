@@ -48,10 +48,10 @@ public final class ShardFiles implements AutoCloseable {
     }
 
     /** Writes all files, and commits none. Waits until {@code memory} has room for the writer's buffers, since the rows fill the task's slot. */
-    public ShardSummary writeFiles(TemporaryFile indexFile, MemoryBudget memory) {
+    public ShardSummary writeFiles(TemporaryFile indexFile, ColumnEncoder columnEncoder, MemoryBudget memory) {
         try (var _ = memory.reserveBytes(MemoryPool.SORTS, IndexWriter.estimateBufferBytes(subtrees))) {
             return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                ShardContent content = ShardContent.create(build.resolveIndexFormat(), subtrees, ColumnEncoder.NONE);
+                ShardContent content = ShardContent.create(build.resolveIndexFormat(), subtrees, columnEncoder);
                 RowSink rowSink = rowFile.openSink((stream, name) ->
                         RowFileWriter.createSink(stream, name, build.resolveRowFileFormat(), content));
                 RowSink cellSink = cellFile.openSink(

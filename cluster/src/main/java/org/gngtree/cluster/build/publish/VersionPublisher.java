@@ -83,6 +83,7 @@ public final class VersionPublisher {
         Manifest manifest = Manifest.create(tree, build.subtreeRowLimit(), shards.listSummaries());
         inputChecksum
                 .findMismatch(leadership.getCatalog().getInput(key.id()), manifest)
+                .or(() -> inputChecksum.findAttributeMismatch(manifest))
                 .ifPresent(mismatch -> {
                     throw new IllegalStateException(mismatch);
                 });

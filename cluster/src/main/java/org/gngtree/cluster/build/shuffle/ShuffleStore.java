@@ -128,11 +128,12 @@ final class ShuffleStore implements Workspace.StageState {
                 .mapToLong(index -> workspace.getInput().partitions().get(index).rowCount())
                 .sum();
         long sortBytes =
-                BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension());
+                BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension())
+                        + workspace.getInput().columns().estimateMemoryBytes(rowCount);
         return TaskSlots.runInSlot(node, MemoryPool.SORTS, sortBytes, () -> {
             List<RowBlock> pooledBlocks = new ArrayList<>();
             List<PartitionRows.LoadedRows> loaded = states.stream()
-                    .map(state -> state.getRows().loadRows(capacity -> {
+                    .map(state -> state.getRows().loadRows(job.key().id(), capacity -> {
                         pooledBlocks.add(blockPool.acquireBlock(capacity));
                         return pooledBlocks.getLast();
                     }))
@@ -190,12 +191,14 @@ final class ShuffleStore implements Workspace.StageState {
                 .mapToLong(state -> state.getPartition().rowCount())
                 .sum();
         int dimension = workspace.getInput().dimension();
+        long payloadBytes = workspace.getInput().columns().estimateEncodedBytes(rowCount);
         // The segments of resident partitions take over the memory that was reserved for their rows.
         SegmentFile file = new SegmentFile(
                 states.stream().allMatch(state -> state.getRows().isResident())
                         ? new ScratchSpace.OnHeap(
-                                node.scheduler(), BuildSizing.estimateEncodedBytes(rowCount, dimension))
-                        : new ScratchSpace.OnDisk(node.scheduler(), store, rowCount * dimension * Float.BYTES));
+                                node.scheduler(), BuildSizing.estimateEncodedBytes(rowCount, dimension) + payloadBytes)
+                        : new ScratchSpace.OnDisk(
+                                node.scheduler(), store, rowCount * dimension * Float.BYTES + payloadBytes));
         try {
             SegmentFile.Index index =
                     file.appendSegments(Scheduler.WorkClass.BACKGROUND, rows.getSegmentCount(), rows::encodeSegment);

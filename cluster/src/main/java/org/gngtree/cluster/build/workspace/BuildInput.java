@@ -11,14 +11,15 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Hashes;
 
-/** What a build reads, and its parameters. Every node derives the same value from the catalog. */
+/** What a build reads, and its parameters. Every node derives an equivalent value from the catalog. */
 public record BuildInput(
         TreeParameters parameters,
         int dimension,
         long rowCount,
         long subtreeRowLimit,
         ExecutionPlan plan,
-        List<Partition> partitions) {
+        List<Partition> partitions,
+        BuildColumns columns) {
     static BuildInput fromCatalog(Catalog catalog, long buildId) {
         Build build = catalog.requireBuild(buildId);
         Build.Specification specification = build.specification();
@@ -28,7 +29,8 @@ public record BuildInput(
                 specification.rowCount(),
                 build.subtreeRowLimit(),
                 specification.plan(),
-                Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount()));
+                Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount()),
+                build.resolveIndexFormat().hasColumns() ? BuildColumns.fromCatalog(catalog, build) : BuildColumns.NONE);
     }
 
     /** Returns the target size of the rows of a shard. */

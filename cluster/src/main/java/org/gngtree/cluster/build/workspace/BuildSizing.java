@@ -24,14 +24,15 @@ public final class BuildSizing {
 
     /** Returns the largest subtree that one worker builds, which is also the target size of a shard. It suits the smallest worker. */
     public static long chooseSubtreeRowLimit(
-            NodeContext node, TreeParameters parameters, long rowCount, int dimension) {
+            NodeContext node, TreeParameters parameters, long rowCount, int dimension, BuildColumns columns) {
         long share = computeShare(
                 node.settings(), rowCount, node.peers().listAvailableWorkers().size());
         int taskSlotCount =
                 streamWorkers(node).mapToInt(Member::taskSlotCount).min().orElse(1);
         int shardCount = Math.max(MIN_SHARDS_PER_WORKER, SHARDS_PER_TASK_SLOT * taskSlotCount);
         long balancedLimit = Math.max(share / shardCount, Math.min(share / 2, PREFERRED_MIN_SUBTREE_ROW_COUNT));
-        long affordableLimit = computeMaxTaskBytes(node) / estimateSubtreeBytes(parameters, 1, dimension);
+        long affordableLimit = computeMaxTaskBytes(node)
+                / (estimateSubtreeBytes(parameters, 1, dimension) + columns.estimateMemoryBytes(1));
         return Math.max(parameters.leafSize(), Math.min(balancedLimit, affordableLimit));
     }
 

@@ -10,6 +10,7 @@ final class CacheBudget implements AutoCloseable {
     private static final double MAX_RETAINED_ROW_FRACTION = 0.35;
 
     private final int dimension;
+    private final BuildColumns columns;
     private final MemoryBudget.Reservation reservation;
 
     /** Leaves room for tree node ids and samples; 0 if no rows may be resident. */
@@ -20,7 +21,7 @@ final class CacheBudget implements AutoCloseable {
     private long reservedBytes;
     private boolean isClosed;
 
-    CacheBudget(NodeContext node, long inputRowCount, int dimension) {
+    CacheBudget(NodeContext node, long inputRowCount, int dimension, BuildColumns columns) {
         MemoryBudget memory = node.memory();
         long shareRowCount = BuildSizing.computeShare(
                 node.settings(),
@@ -28,9 +29,10 @@ final class CacheBudget implements AutoCloseable {
                 node.peers().listAvailableWorkers().size());
         // One core is slower than its disk, and needs its heap for shards. See journal/worker-scale.md.
         boolean allowsResidentRows = node.scheduler().getCoreCount() > 1
-                && BuildSizing.estimateRowBytes(shareRowCount, dimension)
+                && BuildSizing.estimateRowBytes(shareRowCount, dimension) + columns.estimateEncodedBytes(shareRowCount)
                         <= memory.getFractionBytes(MemoryPool.RESIDENT_INPUT_FRACTION);
         this.dimension = dimension;
+        this.columns = columns;
         this.reservation = memory.openReservation(MemoryPool.BUILD_CACHE);
         this.maxBytesWithRows = allowsResidentRows ? memory.getFractionBytes(MemoryPool.RESIDENT_ROW_FRACTION) : 0;
         this.maxRetainedRowFraction = Math.min(
@@ -44,9 +46,9 @@ final class CacheBudget implements AutoCloseable {
         return rowFraction <= maxRetainedRowFraction;
     }
 
-    /** Tries to reserve memory for {@code rowCount} input rows until the build ends. */
+    /** Tries to reserve memory for {@code rowCount} input rows and their payloads until the build ends. */
     synchronized boolean tryReserveRows(int rowCount) {
-        long byteCount = BuildSizing.estimateRowBytes(rowCount, dimension);
+        long byteCount = BuildSizing.estimateRowBytes(rowCount, dimension) + columns.estimateEncodedBytes(rowCount);
         return reservedBytes + byteCount <= maxBytesWithRows && tryReserveBytes(byteCount);
     }
 

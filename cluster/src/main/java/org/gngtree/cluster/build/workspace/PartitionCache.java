@@ -35,7 +35,7 @@ public final class PartitionCache {
         this.edits = edits;
         this.input = input;
         this.values = values;
-        this.budget = new CacheBudget(node, input.rowCount(), input.dimension());
+        this.budget = new CacheBudget(node, input.rowCount(), input.dimension(), input.columns());
         this.pieceRowCount =
                 (int) Math.ceilDiv(node.settings().transferBytes(), BuildSizing.estimateRowBytes(1, input.dimension()));
     }

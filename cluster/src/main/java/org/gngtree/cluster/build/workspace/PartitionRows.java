@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.column.ChunkColumnService;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputChecksum;
@@ -64,12 +65,21 @@ public final class PartitionRows {
     }
 
     /**
-     * Returns all rows, which the caller must not modify.
+     * Returns all rows with their payloads, which the caller must not modify.
      *
      * @param allocator returns an empty block for a row count; it is not called for a resident partition
      */
-    public LoadedRows loadRows(IntFunction<RowBlock> allocator) {
-        return isResident() ? getResidentRows() : readAllRows(allocator.apply(partition.rowCount()));
+    public LoadedRows loadRows(long buildId, IntFunction<RowBlock> allocator) {
+        LoadedRows loaded = isResident() ? getResidentRows() : readAllRows(allocator.apply(partition.rowCount()));
+        BuildColumns columns = cache.input.columns();
+        if (columns.bytesPerRow() == 0) {
+            return loaded;
+        }
+        // Only the shuffle needs the payloads, so the passes that train on resident rows do not copy them.
+        RowBlock rows = loaded.rows.shareRows();
+        long attributeChecksum =
+                new ChunkColumnService(cache.node).attachPayloads(buildId, partition.chunk(), columns.columns(), rows);
+        return new LoadedRows(rows, loaded.checksum.addChecksum(new InputChecksum(0, 0, attributeChecksum)));
     }
 
     private LoadedRows getResidentRows() {

@@ -53,7 +53,8 @@ final class PassRunner<A, R> {
     ReduceTotal<R> runPass(Workspace workspace, BuildJob job, byte[] arguments, List<Integer> partitions) {
         BuildJob forwardedJob = job.forwardFrom(node.getName());
         BuildInput input = workspace.getInput();
-        long rowBytes = BuildSizing.estimateEncodedBytes(1, input.dimension());
+        long rowBytes = BuildSizing.estimateEncodedBytes(1, input.dimension())
+                + input.columns().estimateMemoryBytes(1);
         ReduceTotal<R> total = new ReduceTotal<>(task);
         BalancedPass<R> pass = new BalancedPass<>(
                 node,

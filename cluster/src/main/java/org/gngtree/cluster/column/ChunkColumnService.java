@@ -1,0 +1,178 @@
+package org.gngtree.cluster.column;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.rpc.TrafficMeter;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.attributes.AttributeChecksum;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.ColumnFile;
+import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.attributes.ColumnSet;
+import org.gngtree.core.attributes.PayloadEncoder;
+import org.gngtree.core.attributes.RowFilter;
+import org.gngtree.core.data.ChunkIds;
+import org.gngtree.core.data.RowBlock;
+
+/**
+ * Reads the column file of a chunk in bulk, for builds and scans. That file can have other replicas than the rows, so every method
+ * calls a replica, preferably this node, and must not run in a unit of work. Thread-safe.
+ */
+public final class ChunkColumnService {
+    /** The reply has the int32 count of the first rows that it covers, their int64 {@link AttributeChecksum} and their payloads. */
+    private static final RpcMethod<PayloadRequest, ByteBuffer> READ_PAYLOADS =
+            RpcMethod.defineBulk("columns.read-payloads", RpcMethod.Purpose.SHUFFLE, PayloadRequest.class);
+
+    private static final RpcMethod<SelectRequest, SelectReply> SELECT_ROWS = RpcMethod.define(
+            "columns.select-rows",
+            RpcMethod.Purpose.LARGE_QUERY,
+            RpcMethod.LONG_TIMEOUT,
+            SelectRequest.class,
+            SelectReply.class);
+
+    /** Bounds the values that are converted at once, if all strings have the largest size. */
+    private static final int MAX_PIECE_BYTES = 2 << 20;
+
+    private final NodeContext node;
+
+    public ChunkColumnService(NodeContext node) {
+        this.node = node;
+    }
+
+    static void registerHandlers(NodeContext node, BlobStore store) {
+        node.rpc()
+                .registerHandler(
+                        READ_PAYLOADS,
+                        request -> node.rpc()
+                                .produceBulkReply(() -> store.readBlob(
+                                        request.blobName,
+                                        Scheduler.WorkClass.BACKGROUND,
+                                        source -> readPayloads(
+                                                new ColumnFile(source, request.blobName),
+                                                request,
+                                                node.settings().transferBytes()))));
+        node.rpc().registerHandler(SELECT_ROWS, request -> {
+            RowFilter filter = RowFilter.fromBytes(request.filter);
+            return store.readBlob(request.blobName, Scheduler.WorkClass.BACKGROUND, source -> {
+                ColumnFile file = new ColumnFile(source, request.blobName);
+                return new SelectReply(
+                        filter.selectRows(file).toByteArray(), file.getIds().toBytes());
+            });
+        });
+    }
+
+    /** Returns a test of whether the row of {@code chunk} with an id passes {@code filter}, by its imported values. */
+    public LongPredicate selectIds(Chunk chunk, RowFilter filter) {
+        String name = chunk.labelBlobName();
+        if (name == null || filter.isUnconditional()) {
+            boolean passes = filter.acceptsRow(_ -> null);
+            return _ -> passes;
+        }
+        SelectReply reply = callReplica(name, SELECT_ROWS, new SelectRequest(name, filter.toBytes()));
+        BitSet rows = BitSet.valueOf(reply.rows);
+        ChunkIds ids = ChunkIds.fromBytes(reply.ids);
+        return id -> rows.get(ids.findRow(Math.toIntExact(id - chunk.firstId())));
+    }
+
+    /**
+     * Sets the payloads of {@code rows}, which are any rows of {@code chunk} in id order, and returns their {@link AttributeChecksum}.
+     *
+     * @param columns those of the dataset
+     */
+    public long attachPayloads(long buildId, Chunk chunk, List<ColumnSelector> columns, RowBlock rows) {
+        String name = chunk.labelBlobName();
+        long checksum = 0;
+        for (int row = 0; name != null && row < rows.getRowCount(); ) {
+            byte[] ids = ChunkIds.fromIds(Arrays.copyOfRange(rows.getIds(), row, rows.getRowCount()))
+                    .toBytes();
+            ByteBuffer reply = callReplica(
+                    name,
+                    READ_PAYLOADS,
+                    new PayloadRequest(buildId, name, chunk.firstId(), rows.getId(row), ids, columns));
+            int rowCount = reply.getInt();
+            checksum += reply.getLong();
+            rows.requirePayloads().readPayloads(row, rowCount, reply);
+            row += rowCount;
+        }
+        return checksum;
+    }
+
+    private <Q, R> R callReplica(String blobName, RpcMethod<Q, R> method, Q request) {
+        List<String> replicas = new ArrayList<>(node.peers()
+                .orderByHealth(node.getCatalog().requireBlob(blobName).replicas()));
+        if (replicas.remove(node.getName())) {
+            replicas.addFirst(node.getName());
+        }
+        return new Scatter<Q, R>(
+                        node.scheduler(),
+                        HedgePolicy.LARGE_QUERY,
+                        _ -> replicas,
+                        (worker, _) -> node.peers().callNode(worker, method, request))
+                .describeItemsWith(_ -> blobName)
+                .collectReplies(List.of(request))
+                .getFirst();
+    }
+
+    /** Ends after the piece that reaches {@code maxSize}. */
+    private static ByteBuffer readPayloads(ColumnFile file, PayloadRequest request, int maxSize) throws IOException {
+        int pieceRowCount = MAX_PIECE_BYTES / ColumnSelector.computeMaxRowBytes(request.columns);
+        List<ByteBuffer> pieces = new ArrayList<>();
+        int size = Integer.BYTES + Long.BYTES;
+        long checksum = 0;
+        ChunkIds requested = ChunkIds.fromBytes(request.ids);
+        IntUnaryOperator toFileRow = index -> file.getIds()
+                .findRow(Math.toIntExact(request.firstId - request.chunkFirstId + requested.getOffset(index)));
+        int rowCount = 0;
+        while (rowCount < requested.getRowCount() && (pieces.isEmpty() || size < maxSize)) {
+            int start = rowCount;
+            int firstRow = toFileRow.applyAsInt(start);
+            int[] rows = new int[Math.min(pieceRowCount, requested.getRowCount() - start)];
+            int count = 0;
+            for (int row;
+                    count < rows.length && (row = toFileRow.applyAsInt(start + count) - firstRow) < pieceRowCount; ) {
+                rows[count++] = row;
+            }
+            long[] ids = new long[count];
+            Arrays.setAll(ids, index -> request.firstId + requested.getOffset(start + index));
+            ColumnSet span = file.readColumns(firstRow, firstRow + rows[count - 1] + 1);
+            Map<String, AttributeColumn> values =
+                    (span.countRows() == count ? span : span.copyRows(Arrays.copyOf(rows, count))).columns();
+            checksum += AttributeChecksum.sumColumns(values, ids);
+            pieces.add(new PayloadEncoder(request.columns, values, count).encodePayloads());
+            size += pieces.getLast().remaining();
+            rowCount += count;
+        }
+        ByteBuffer reply = Codec.allocateBulk(size).putInt(rowCount).putLong(checksum);
+        pieces.forEach(reply::put);
+        return reply;
+    }
+
+    /** {@code ids} are the {@link ChunkIds} of the requested rows, and count from {@code firstId}. */
+    private record PayloadRequest(
+            long buildId, String blobName, long chunkFirstId, long firstId, byte[] ids, List<ColumnSelector> columns)
+            implements TrafficMeter.Metered {
+        @Override
+        public long getOwnerId() {
+            return buildId;
+        }
+    }
+
+    private record SelectRequest(String blobName, byte[] filter) {}
+
+    /** {@code rows} has the form of {@link BitSet#toByteArray}, and {@code ids} are the {@link ChunkIds} of the file. */
+    private record SelectReply(byte[] rows, byte[] ids) {}
+}
