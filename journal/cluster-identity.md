@@ -65,6 +65,13 @@ Each of the releases 0.1.0 to 0.4.0 ran three coordinators and three workers thr
 After the upgrade, each opened as one cluster, with `node add` for that coordinator. A restore then took 21-23 s from `--restore` to three voters, including the
 8 s in which the workers search for their former leader. That is one run per release, on loopback on a shared, busy machine. No adoption of more than seven nodes was run.
 
+An independent tester then followed the manual on real processes, with kills and pauses in each step, and found [K275](K275-adoption-of-a-test-cluster.md).
+Two histories with 123,000 requests and 22 faults, 7 of them forced recoveries on the leader's log, had no violation. An old copy of a sole voter that was adopted while
+the other coordinators were down served nothing: the running workers' markers stopped it.
+
+A restarted worker compiles its search code before it listens, which is a fixed amount of work without a time limit. That took 5-7 s on lightly loaded cores and up to 39 s with
+about 35 nodes on 8 cores; an earlier run without the optimizing compiler took 216 s. `adopt` waits 20 s, so it can miss such a worker and must then be repeated.
+
 ## Costs and limits
 
 - A recovery takes two more commands. Restarted coordinators wait for a member whose recovery was abandoned as for any voter that is down; in 0.4.0 it answered their polls.
