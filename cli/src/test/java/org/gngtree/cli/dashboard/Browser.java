@@ -89,6 +89,10 @@ public final class Browser implements AutoCloseable {
         driver.findElement(By.cssSelector("option[value=" + value + "]")).click();
     }
 
+    void selectFile(String selector, Path file) throws InterruptedException {
+        awaitElement(selector).sendKeys(file.toString());
+    }
+
     public void typeText(String selector, String text) throws InterruptedException {
         WebElement element = awaitElement(selector);
         element.clear();

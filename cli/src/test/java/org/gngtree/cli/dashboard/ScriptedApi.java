@@ -2,6 +2,7 @@ package org.gngtree.cli.dashboard;
 
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ final class ScriptedApi {
             .build();
 
     final List<Query> queries = new CopyOnWriteArrayList<>();
+    final Map<String, List<Object>> lastArguments = new ConcurrentHashMap<>();
     private final Map<String, CompletableFuture<String>> replies = new ConcurrentHashMap<>();
 
     ClusterApi createProxy() {
@@ -38,6 +40,7 @@ final class ScriptedApi {
     /** Scripts a healthy cluster with version 1 of the dataset {@code prints}, in which every query finds id 7. */
     void resetReplies() {
         queries.clear();
+        lastArguments.clear();
         replies.values()
                 .forEach(reply -> reply.completeExceptionally(new ApiException(ErrorCode.UNAVAILABLE, "reset")));
         setReply("getNodeStatus", "{name: 'coordinator-0'}");
@@ -105,6 +108,9 @@ final class ScriptedApi {
 
     private Object answerCall(Method method, Object[] arguments) {
         CompletableFuture<String> reply = replies.get(method.getName());
+        if (arguments != null) {
+            lastArguments.put(method.getName(), Arrays.asList(arguments));
+        }
         if (method.getName().equals("runQuery")) {
             queries.add(new Query((String) arguments[0], (QueryRequest) arguments[1]));
         }
