@@ -125,6 +125,9 @@ class MonitoringIT {
             api.callOperation("cancelBuild", "", 409, id);
             api.callOperation("runQuery", query, 200, "tiny");
             api.callOperation("runQueryBatch", "{\"queries\": [" + query + "]}", 200, "tiny");
+            assertThat(api.callOperation("decodeVectors", "[1.5]\n[2]\n", 200, "tiny", "print.jsonl")
+                            .get("vectors"))
+                    .hasToString("[[1.5],[2.0]]");
             api.callOperation("getRow", "", 200, "tiny", 10);
             api.callOperation("runScan", query, 200, "tiny");
             api.callOperation("runScanBatch", "{\"queries\": [" + query + "]}", 200, "tiny");

@@ -102,7 +102,7 @@ class PrintFormIT extends DashboardFixture {
         browser.pasteText("[name=filter]", "{}, \"k\": 3");
         submitForm("filter is not JSON");
         browser.pasteText("[name=filter]", "{\"person\": {\"gte\": 1}, \"person\": {\"lte\": 3}}");
-        submitForm("person");
+        submitForm("repeats a name");
         assertThat(api.queries).isEmpty();
     }
 
