@@ -11,7 +11,7 @@ reaches its replicas.
 
 ## Options
 
-All are built, selected by `--shuffle-plan` and `--replication-plan`, and give the same digest. Measured on 40 one-core
+All were built, and gave the same digest. Only the first remains; see "Removed plans" below. Measured on 40 one-core
 machines with 40M `skewed` rows (10.24 GB) and no query load, three alternating runs:
 
 | Plan | Whole build, s | `partition` + `shards`, s | Shuffle, GB | Replication, GB |
@@ -54,6 +54,18 @@ machines with 40M `skewed` rows (10.24 GB) and no query load, three alternating 
 and these machines delay the first packet to a peer that was idle for 30 s; it also makes 1,000 calls per sample. Direct
 stays the default: it wins on 40 workers, is expected to win at 2B rows, where bytes dominate, and meets the 45 s here. Choosing
 two hops automatically where a worker's segments are tiny would gain 3 to 10 s on this network, from two pairs of runs.
+
+## Removed plans
+
+Commit `cbbf2f0f` is the last that has the push shuffle, the shuffle in two hops and building on each replica.
+
+- **Push** and **building on each replica** lost every run above. Both also defeat [placement](subtree-placement.md): push needs the
+  builders before the rows are counted, and two of three replicas hold none of the rows.
+- **Two hops** won on 998 workers only in `scan` and `train`, and tied in the shuffle with 1.9 times the bytes. A rebuild now keeps most
+  rows on their worker and calls only the workers that have the others, so a relay would add the bytes that the rebuild saves. That was
+  not measured again on 1,000 machines.
+
+Catalogs that name these plans still decode, because `ExecutionPlan` ignores both fields.
 
 ## Sorted runs and packed rows
 

@@ -1,22 +1,22 @@
 package org.gngtree.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a build moves its data. Every plan produces the same tree. A null field selects the first constant of its type,
  * which is the fastest in the measurements of the journal entry that it names.
  */
+@JsonIgnoreProperties({"shuffle", "replication"}) // Stored in catalogs up to release 0.4.0.
 public record ExecutionPlan(
         @Nullable Training training,
-        @Nullable Shuffle shuffle,
-        @Nullable Replication replication,
+        @Nullable Placement placement,
         @Nullable RowFiles rowFiles) {
-    public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null, null, null);
+    public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null, null);
 
     /** Returns the equivalent plan in which each default is null. */
     public ExecutionPlan withoutDefaults() {
-        return new ExecutionPlan(
-                omitDefault(training), omitDefault(shuffle), omitDefault(replication), omitDefault(rowFiles));
+        return new ExecutionPlan(omitDefault(training), omitDefault(placement), omitDefault(rowFiles));
     }
 
     private static <T extends Enum<T>> @Nullable T omitDefault(@Nullable T value) {
@@ -39,33 +39,15 @@ public record ExecutionPlan(
         GATHER_SAMPLE
     }
 
-    /** How rows reach the worker that builds their shard. See journal/data-movement.md. */
-    public enum Shuffle {
-        /** Sources sort their rows into scratch files, and a builder pulls one shard at a time. */
-        PULL,
+    /** How a build divides the subtrees whose rows no worker holds yet. See journal/subtree-placement.md. */
+    public enum Placement {
+        /** Each worker gets one region of the tree, so a query calls few workers and a later build moves few rows. */
+        CONTIGUOUS,
         /**
-         * Sources send each partition to the planned builders, which keep it in scratch files. It needs no request
-         * per shard, but fixes the builders in advance, so a slow worker cannot give its shards away. Use it only on
-         * identical machines.
+         * Each worker gets eight regions. Queries for one cluster of rows spread over more workers, but each calls more of them, and
+         * a later build moves more rows. Use it where a few clusters receive most queries.
          */
-        PUSH,
-        /**
-         * Like {@link #PULL}, through one relay per row of a square grid of the workers. A worker needs connections to
-         * twice the square root of the others, but every row crosses the network twice. Use it where connections cost
-         * more than bytes.
-         */
-        TWO_HOP
-    }
-
-    /** How an index file reaches its replicas. See journal/data-movement.md. */
-    public enum Replication {
-        /** The replicas copy the finished file. */
-        COPY,
-        /**
-         * Every replica pulls the rows and builds the same file. Rows cross the network and are built three
-         * times, but every replica has a row file. Use it where queries must not slow down after a failure.
-         */
-        BUILD_ON_EACH
+        SCATTERED
     }
 
     /** Where a search reads the rows of its candidates. See journal/version-layout.md. */

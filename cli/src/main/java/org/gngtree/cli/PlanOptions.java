@@ -12,16 +12,13 @@ final class PlanOptions {
             description = "automatic (default), exchange_statistics or gather_sample.")
     ExecutionPlan.@Nullable Training training;
 
-    @Option(names = "--shuffle-plan", paramLabel = "PLAN", description = "pull (default), push or two_hop.")
-    ExecutionPlan.@Nullable Shuffle shuffle;
-
-    @Option(names = "--replication-plan", paramLabel = "PLAN", description = "copy (default) or build_on_each.")
-    ExecutionPlan.@Nullable Replication replication;
+    @Option(names = "--placement-plan", paramLabel = "PLAN", description = "contiguous (default) or scattered.")
+    ExecutionPlan.@Nullable Placement placement;
 
     @Option(names = "--row-files", paramLabel = "PLAN", description = "on_builder (default) or none.")
     ExecutionPlan.@Nullable RowFiles rowFiles;
 
     ExecutionPlan toPlan() {
-        return new ExecutionPlan(training, shuffle, replication, rowFiles);
+        return new ExecutionPlan(training, placement, rowFiles);
     }
 }

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
-import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.ClusterShape;
@@ -53,13 +52,6 @@ class PassBalancingTest {
         assertThat(shuffleBytesBySource.values()).allMatch(byteCount -> byteCount < meanBytes * 1.6);
     }
 
-    /** These plans forward a job to nodes that need the list of moved partitions. */
-    @ParameterizedTest
-    @CsvSource({"PUSH,COPY", "PUSH,BUILD_ON_EACH", "TWO_HOP,BUILD_ON_EACH"})
-    void otherPlansFindMovedPartitions(ExecutionPlan.Shuffle shuffle, ExecutionPlan.Replication replication) {
-        scripted.runScenario(() -> runBuild(new ExecutionPlan(null, shuffle, replication, null)));
-    }
-
     @Test
     void helperThatDoesNotReplyIsNotAwaited() {
         scripted.runScenario(() -> {
@@ -100,14 +92,11 @@ class PassBalancingTest {
     }
 
     private BuildStatus runBuild() {
-        return runBuild(ExecutionPlan.DEFAULT);
-    }
 
-    private BuildStatus runBuild(ExecutionPlan plan) {
         scripted.importer.uploadDistinctRows(24_000);
         scripted.cluster.getNode(SLOW_WORKER).getMachine().setBackgroundSlowdown(3);
         BuildStatus build = scripted.builds.awaitBuild(
-                scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, 144, 64, plan)));
+                scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, 144, 64, null)));
         assertThat(build.state()).isEqualTo(BuildState.COMMITTED);
         return build;
     }

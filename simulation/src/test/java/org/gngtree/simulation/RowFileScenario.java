@@ -83,7 +83,7 @@ final class RowFileScenario {
 
     long submitBuild(ExecutionPlan.RowFiles rowFiles) {
         return scripted.builds.submitBuild(
-                scripted.dataset, new BuildRequest(1L, null, 32, new ExecutionPlan(null, null, null, rowFiles)));
+                scripted.dataset, new BuildRequest(1L, null, 32, new ExecutionPlan(null, null, rowFiles)));
     }
 
     /** Returns within a millisecond of the commit. */

@@ -372,8 +372,7 @@ class SmallHeapTest {
 
     private static long submitBuild(ScriptedCluster scripted, long seed, ExecutionPlan.@Nullable Training training) {
         return scripted.builds.submitBuild(
-                scripted.dataset,
-                new BuildRequest(seed, null, LEAF_SIZE, new ExecutionPlan(training, null, null, null)));
+                scripted.dataset, new BuildRequest(seed, null, LEAF_SIZE, new ExecutionPlan(training, null, null)));
     }
 
     private static void awaitCommit(ScriptedCluster scripted, long buildId) {

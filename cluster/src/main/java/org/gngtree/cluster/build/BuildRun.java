@@ -104,7 +104,7 @@ final class BuildRun {
         reportShardProgress(plan);
         TaskDispatcher<ShardResult> dispatcher = new TaskDispatcher<>(
                 node,
-                /* allowsStealing= */ !services.shuffle.fixesBuilders(workspace),
+                /* allowsStealing= */ true,
                 (worker, index) -> services.shardBuilder.requestShard(
                         worker, workspace.getOwners().attachMoves(job), tree, plan, index, null),
                 (index, result) -> {

@@ -55,11 +55,10 @@ public final class BuildClient {
         int leafSize = (int) (largeCluster ? random.drawLogUniform(100, 400) : random.drawLogUniform(8, 128));
         ExecutionPlan.Training training = random.drawElement(List.of(ExecutionPlan.Training.values()));
         ExecutionPlan plan = largeCluster || random.nextBoolean()
-                ? new ExecutionPlan(training, null, null, null)
+                ? new ExecutionPlan(training, null, null)
                 : new ExecutionPlan(
                         training,
-                        random.drawElement(List.of(ExecutionPlan.Shuffle.values())),
-                        random.drawElement(List.of(ExecutionPlan.Replication.values())),
+                        random.drawElement(List.of(ExecutionPlan.Placement.values())),
                         random.drawElement(rowFilePlans));
         return new BuildRequest(random.nextLong(), partitionCount, leafSize, plan);
     }

@@ -2,10 +2,8 @@ package org.gngtree.cluster.build.publish;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.shuffle.Shuffle;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
@@ -97,21 +95,12 @@ public final class ShardBuilder {
         if (request.expectedBlob() != null) {
             return result;
         }
-        Blob replicated =
-                recordStep(request, "Replicate", () -> selectPlan(workspace).replicateShard(request, result.blob()));
+        Blob replicated = recordStep(request, "Replicate", () -> replicator.replicateLocalBlob(result.blob()));
         return new ShardResult(replicated, result.summary());
     }
 
     private static long countRows(ShardRequest request) {
         return request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
-    }
-
-    private ReplicationPlan selectPlan(Workspace workspace) {
-        return switch (Objects.requireNonNullElse(
-                workspace.getInput().plan().replication(), ExecutionPlan.Replication.COPY)) {
-            case COPY -> new ReplicationPlan.Copy(replicator);
-            case BUILD_ON_EACH -> new ReplicationPlan.BuildOnEach(node, replicator);
-        };
     }
 
     private <T> T recordStep(ShardRequest request, String step, Supplier<T> work) {

@@ -22,8 +22,4 @@ record ShardRequest(
         implements BuildJob.Request {
     static final RpcMethod<ShardRequest, ShardResult> METHOD = RpcMethod.define(
             "build.shard", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, ShardRequest.class, ShardResult.class);
-
-    ShardRequest forwardFrom(String sender, Blob builtBlob) {
-        return new ShardRequest(job.forwardFrom(sender), levelCount, shardIndex, treeNodeIds, specs, builtBlob);
-    }
 }

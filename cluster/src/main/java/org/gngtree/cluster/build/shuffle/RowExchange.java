@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.workspace.Workspace;
@@ -79,16 +78,6 @@ final class RowExchange {
         return workspace.getStageState(ShuffleStore.class, () -> new ShuffleStore(node, store, workspace));
     }
 
-    void pullFromSources(Workspace workspace, PullKind kind, PullRequest request, Consumer<ByteBuffer> sink) {
-        HedgePolicy hedgePolicy = kind == PullKind.SHARD ? SHARD_POLICY : HedgePolicy.BUILD;
-        pullRows(
-                workspace,
-                kind,
-                new Route(kind.defineMethod(VERB), hedgePolicy, UnaryOperator.identity()),
-                request,
-                sink);
-    }
-
     private int getCallLimit(Workspace workspace, PullKind kind) {
         if (kind == PullKind.SAMPLE) {
             return MAX_CALL_COUNT;
@@ -101,7 +90,7 @@ final class RowExchange {
         return Math.clamp(callCount, minCallCount, MAX_CALL_COUNT);
     }
 
-    void pullRows(Workspace workspace, PullKind kind, Route route, PullRequest request, Consumer<ByteBuffer> sink) {
+    void pullRows(Workspace workspace, PullKind kind, PullRequest request, Consumer<ByteBuffer> sink) {
         Function<Integer, List<String>> replicaOrder = workspace.getOwners().loadReplicaOrder(request.job());
         // On a virtual thread, the sink's copy would delay the queries that share its carrier.
         try (PullReplies replies = new PullReplies(reply -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
@@ -110,12 +99,13 @@ final class RowExchange {
         }))) {
             new Scatter<Integer, Boolean>(
                             node.scheduler(),
-                            route.hedgePolicy(),
-                            replicaOrder.andThen(route.targetFunction()),
+                            kind == PullKind.SHARD ? SHARD_POLICY : HedgePolicy.BUILD,
+                            replicaOrder,
                             (worker, partitions) -> {
                                 replies.pullPartitions(
                                         partitions,
-                                        missing -> callSource(workspace, worker, route.method(), request, missing));
+                                        missing -> callSource(
+                                                workspace, worker, kind.defineMethod(VERB), request, missing));
                                 return true;
                             })
                     .limitConcurrency(getCallLimit(workspace, kind))
@@ -153,12 +143,6 @@ final class RowExchange {
     private static SortingSources getSortingSources(Workspace workspace) {
         return workspace.getStageState(SortingSources.class, SortingSources::new);
     }
-
-    /** How a pull is sent. {@code targetFunction} maps the replicas of a partition to the workers to call. */
-    record Route(
-            RpcMethod<PullRequest, ByteBuffer> method,
-            HedgePolicy hedgePolicy,
-            UnaryOperator<List<String>> targetFunction) {}
 
     /** When a source last replied that it is still sorting. */
     private static final class SortingSources implements Workspace.StageState {

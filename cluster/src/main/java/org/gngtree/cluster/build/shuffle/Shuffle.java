@@ -1,14 +1,9 @@
 package org.gngtree.cluster.build.shuffle;
 
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.ReduceTree;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
-import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.storage.BlobStore;
@@ -17,23 +12,16 @@ import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.RowSegments;
 import org.gngtree.core.tree.UpperTree;
 
-/** Moves the rows of a build between workers, with the {@link ShufflePlan} that the build names. */
+/** Moves the rows of a build between workers. */
 public final class Shuffle {
-    private final NodeContext node;
-    private final ShufflePlan pullPlan;
-    private final ShufflePlan pushPlan;
-    private final ShufflePlan twoHopPlan;
+    private final RowExchange exchange;
     private final ReduceTree<SortTask.Arguments, InputChecksum> sorter;
 
     public Shuffle(NodeContext node, BlobStore store, Workspaces workspaces, BuildRecorder recorder) {
-        this.node = node;
-        RowExchange exchange = new RowExchange(node, store, workspaces);
+        exchange = new RowExchange(node, store, workspaces);
         PeerConnector connector = new PeerConnector(node);
-        pullPlan = new PullShuffle(exchange, connector);
-        pushPlan = new PushShuffle(node, store, workspaces, exchange, connector);
-        twoHopPlan = new TwoHopShuffle(node, workspaces, exchange);
-        sorter = new ReduceTree<>(node, workspaces, recorder, new SortTask(exchange, this::selectPlan));
-        workspaces.addStartListener(workspace -> selectPlan(workspace).prepareWorker());
+        sorter = new ReduceTree<>(node, workspaces, recorder, new SortTask(exchange));
+        workspaces.addStartListener(_ -> connector.openConnections());
     }
 
     /**
@@ -44,14 +32,8 @@ public final class Shuffle {
         if (plan.getShardCount() == 0) {
             return InputChecksum.EMPTY;
         }
-        List<String> builders = fixesBuilders(workspace) ? planBuilders(plan) : List.of();
         return sorter.reduceAll(
-                workspace, job, new SortTask.Arguments(tree.getLevels().size(), builders));
-    }
-
-    /** Returns whether a shard should stay with the worker to which the dispatcher first gives it. */
-    public boolean fixesBuilders(Workspace workspace) {
-        return selectPlan(workspace).fixesBuilders();
+                workspace, job, new SortTask.Arguments(tree.getLevels().size()));
     }
 
     /** Adds the sample of each of the open {@code treeNodeIds} to {@code collector}. */
@@ -59,7 +41,7 @@ public final class Shuffle {
             Workspace workspace, BuildJob job, int levelCount, int[] treeNodeIds, RowSegments.Collector collector) {
         PullRequest request =
                 new PullRequest(job, levelCount, workspace.getInput().listPartitionIndexes(), treeNodeIds);
-        selectPlan(workspace).pullRows(workspace, PullKind.SAMPLE, request, collector::addSegments);
+        exchange.pullRows(workspace, PullKind.SAMPLE, request, collector::addSegments);
     }
 
     /** Adds the rows of a shard to {@code collector}. */
@@ -67,23 +49,6 @@ public final class Shuffle {
             Workspace workspace, BuildJob job, int levelCount, int shardIndex, RowSegments.Collector collector) {
         PullRequest request =
                 new PullRequest(job, levelCount, workspace.getInput().listPartitionIndexes(), new int[] {shardIndex});
-        selectPlan(workspace).pullRows(workspace, PullKind.SHARD, request, collector::addSegments);
-    }
-
-    private ShufflePlan selectPlan(Workspace workspace) {
-        return switch (Objects.requireNonNullElse(workspace.getInput().plan().shuffle(), ExecutionPlan.Shuffle.PULL)) {
-            case PULL -> pullPlan;
-            case PUSH -> pushPlan;
-            case TWO_HOP -> twoHopPlan;
-        };
-    }
-
-    /** Returns the worker to which the dispatcher will give each shard. */
-    private List<String> planBuilders(ShardPlan plan) {
-        List<Integer> indexes = IntStream.range(0, plan.getShardCount()).boxed().toList();
-        return indexes.stream()
-                .map(TaskDispatcher.assignTasks(
-                        indexes, plan::getRowCount, node.peers().listTargetWorkers())::get)
-                .toList();
+        exchange.pullRows(workspace, PullKind.SHARD, request, collector::addSegments);
     }
 }

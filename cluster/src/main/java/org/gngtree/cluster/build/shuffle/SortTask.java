@@ -11,14 +11,12 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.storage.InputChecksum;
 
-/** Sorts the rows by shard, hands them to the build's {@link ShufflePlan}, and returns their checksums. */
+/** Sorts the rows by shard, and returns their checksums. */
 final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum> {
     private final RowExchange exchange;
-    private final Function<Workspace, ShufflePlan> planSelector;
 
-    SortTask(RowExchange exchange, Function<Workspace, ShufflePlan> planSelector) {
+    SortTask(RowExchange exchange) {
         this.exchange = exchange;
-        this.planSelector = planSelector;
     }
 
     @Override
@@ -57,7 +55,7 @@ final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum>
         return batch -> {
             exchange.getStore(workspace).planRun(batch);
             return batch.stream()
-                    .map(index -> planSelector.apply(workspace).distributePartition(workspace, job, arguments, index))
+                    .map(index -> exchange.getStore(workspace).sortPartition(job, arguments.levelCount, index))
                     .reduce(InputChecksum.EMPTY, this::mergeResults);
         };
     }
@@ -72,6 +70,5 @@ final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum>
         return first.addChecksum(second);
     }
 
-    /** {@code builders} lists the builder of each shard if the plan fixes them, and is empty otherwise. */
-    record Arguments(int levelCount, List<String> builders) {}
+    record Arguments(int levelCount) {}
 }

@@ -78,17 +78,11 @@ public final class ShardRoles {
     boolean needsRowFile(String name) {
         Catalog catalog = node.getCatalog();
         Blob blob = catalog.blobs().get(name);
-        int replicaIndex = blob == null ? -1 : blob.replicas().indexOf(node.getName());
-        return replicaIndex >= 0
+        return blob != null
+                && blob.replicas().indexOf(node.getName()) == 0
                 && findLatestVersion(catalog, name)
                         .filter(version -> usesRowFiles(catalog, version))
-                        .filter(version -> replicaIndex == 0 || isBuiltOnEachReplica(catalog, version))
                         .isPresent();
-    }
-
-    private static boolean isBuiltOnEachReplica(Catalog catalog, Version version) {
-        return catalog.requireBuild(version.buildId()).specification().plan().replication()
-                == ExecutionPlan.Replication.BUILD_ON_EACH;
     }
 
     static boolean usesRowFiles(Catalog catalog, Version version) {
