@@ -59,7 +59,7 @@ final class AdoptCommand implements Callable<Integer> {
             names = "--retry-timeout",
             paramLabel = "SECONDS",
             description = "How long to retry an unreachable node. Default: ${DEFAULT-VALUE}.")
-    int retryTimeoutSeconds = 20;
+    int retryTimeoutSeconds = 60;
 
     private record Result(UUID clusterId, int adoptedCount, List<MissedNode> missed) {}
 
