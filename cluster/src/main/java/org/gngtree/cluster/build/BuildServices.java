@@ -2,10 +2,11 @@ package org.gngtree.cluster.build;
 
 import org.gngtree.cluster.build.publish.ShardBuilder;
 import org.gngtree.cluster.build.shuffle.Shuffle;
+import org.gngtree.cluster.build.source.SourceChooser;
+import org.gngtree.cluster.build.source.SourceFiles;
 import org.gngtree.cluster.build.train.CheckpointStore;
 import org.gngtree.cluster.build.train.LevelTrainer;
 import org.gngtree.cluster.build.workspace.Workspaces;
-import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
@@ -23,6 +24,7 @@ public final class BuildServices {
     final ManifestCache manifests;
     final VersionLoader versionLoader;
     final Workspaces workspaces;
+    final SourceChooser sourceChooser;
     final Shuffle shuffle;
     final CheckpointStore checkpoints;
     final LevelTrainer levelTrainer;
@@ -31,23 +33,22 @@ public final class BuildServices {
     final BuildProfiler profiler;
 
     public BuildServices(
-            NodeContext node,
-            BlobStore store,
+            SourceFiles files,
             BlobTransfer transfer,
-            EditCache edits,
             BlobReplicator replicator,
-            ManifestCache manifests,
             VersionLoader versionLoader,
             BuildRecorder recorder,
             BuildProfiler profiler) {
         this.recorder = recorder;
         this.profiler = profiler;
-        this.node = node;
+        this.node = files.node();
+        BlobStore store = files.store();
 
         this.replicator = replicator;
-        this.manifests = manifests;
+        this.manifests = files.manifests();
         this.versionLoader = versionLoader;
-        workspaces = new Workspaces(node, store, edits);
+        workspaces = new Workspaces(files);
+        sourceChooser = new SourceChooser(files);
         shuffle = new Shuffle(node, store, workspaces, recorder);
         levelTrainer = new LevelTrainer(node, workspaces, shuffle, recorder);
         checkpoints = new CheckpointStore(node.scheduler(), transfer, replicator);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     after an upgrade is finalized, so that a repeated task writes the same bytes. Null while queued, and up to catalog format 5
  * @param checkpoint the newest stored upper tree
  * @param version set by the entry that publishes the tree; the build is reported as committed once nodes serve it
+ * @param sources null if the build reads only chunks, or is final
  */
 public record Build(
         long id,
@@ -38,7 +39,8 @@ public record Build(
         Progress progress,
         @Nullable Checkpoint checkpoint,
         @Nullable Version version,
-        @Nullable Outcome outcome) {
+        @Nullable Outcome outcome,
+        @Nullable BuildSources sources) {
 
     /** The highest progress of a build that is not committed. */
     private static final double MAX_UNCOMMITTED_PROGRESS = 0.999;
@@ -68,7 +70,8 @@ public record Build(
                 progress,
                 checkpoint,
                 version,
-                outcome);
+                outcome,
+                sources);
     }
 
     Build withProgress(Progress newProgress) {
@@ -83,7 +86,8 @@ public record Build(
                 newProgress,
                 checkpoint,
                 version,
-                outcome);
+                outcome,
+                sources);
     }
 
     Build withCheckpoint(Checkpoint newCheckpoint) {
@@ -98,7 +102,24 @@ public record Build(
                 progress,
                 newCheckpoint,
                 version,
-                outcome);
+                outcome,
+                sources);
+    }
+
+    Build withSources(BuildSources newSources) {
+        return new Build(
+                id,
+                specification,
+                state,
+                subtreeRowLimit,
+                contentHash,
+                rowFileFormat,
+                featureLevel,
+                progress,
+                checkpoint,
+                version,
+                outcome,
+                newSources);
     }
 
     Build withVersion(Version newVersion) {
@@ -113,7 +134,8 @@ public record Build(
                 progress,
                 checkpoint,
                 newVersion,
-                outcome);
+                outcome,
+                sources);
     }
 
     Build withOutcome(BuildState finalState, Outcome newOutcome) {
@@ -133,7 +155,8 @@ public record Build(
                 finalProgress,
                 null,
                 version,
-                newOutcome);
+                newOutcome,
+                null);
     }
 
     /** Returns the public view of this build. */

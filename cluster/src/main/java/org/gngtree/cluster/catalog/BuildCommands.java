@@ -104,8 +104,8 @@ public final class BuildCommands {
                     editor.findDatasetRevision(dataset));
             Build.Progress progress = new Build.Progress(0, BuildPhase.QUEUED.getName(), null, Map.of());
             long id = editor.allocateId();
-            editor.putBuild(
-                    new Build(id, specification, BuildState.QUEUED, 0, null, null, null, progress, null, null, null));
+            editor.putBuild(new Build(
+                    id, specification, BuildState.QUEUED, 0, null, null, null, progress, null, null, null, null));
             return id;
         }
     }

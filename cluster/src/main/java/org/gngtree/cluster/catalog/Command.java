@@ -36,6 +36,8 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(BuildCommands.StartBuild.class),
     @JsonSubTypes.Type(BuildCommands.ReportProgress.class),
     @JsonSubTypes.Type(BuildCommands.SaveCheckpoint.class),
+    @JsonSubTypes.Type(BuildSources.ChooseSources.class),
+    @JsonSubTypes.Type(BuildSources.ReplaceRowFiles.class),
     @JsonSubTypes.Type(BuildCommands.PublishVersion.class),
     @JsonSubTypes.Type(BuildCommands.FinishBuild.class),
     @JsonSubTypes.Type(RequestCommands.ApplyRequest.class),

@@ -49,6 +49,11 @@ public final class SnapshotChunks {
         return new SnapshotChunks(dataset, fileFilter, build, newRevision);
     }
 
+    /** Returns those of these chunks that the earlier build {@code buildId} has read too. */
+    public SnapshotChunks selectInputOf(long buildId) {
+        return new SnapshotChunks(dataset, fileFilter.and(file -> file.isInputOf(buildId)), null, revision);
+    }
+
     public int getDimension() {
         return dataset.dimension();
     }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.build.ManifestRebuilder;
+import org.gngtree.cluster.build.source.SourceFiles;
 import org.gngtree.cluster.candidates.CandidateService;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Member;
@@ -131,7 +132,12 @@ public final class ClusterNode {
         recorder = new BuildRecorder(node);
         BuildProfiler profiler = new BuildProfiler(node, recorder);
         buildServices = new BuildServices(
-                node, store, transfer, edits, replicator, manifests, versionLoader, recorder, profiler);
+                new SourceFiles(node, store, edits, manifests, shards),
+                transfer,
+                replicator,
+                versionLoader,
+                recorder,
+                profiler);
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator, transfer);
 
         ColumnFileStore columnStore = new ColumnFileStore(node, store, replicator);

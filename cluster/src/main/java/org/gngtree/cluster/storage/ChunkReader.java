@@ -64,6 +64,12 @@ public final class ChunkReader {
                 : store.streamBlob(name, workClass, reader);
     }
 
+    /** Returns the size of the blocks for work that is efficient from {@code preferredRowCount} rows. */
+    public static int chooseBlockRowCount(int preferredRowCount, int dimension) {
+        int rowBytes = dimension * Float.BYTES;
+        return Math.clamp(preferredRowCount, BLOCK_BYTES / rowBytes, MAX_BLOCK_BYTES / rowBytes);
+    }
+
     /** Returns one row of the chunk. */
     public RowBlock readRow(int row) throws IOException {
         return file.readRows(findStoredRow(row), 1, chunk.firstId());
@@ -77,8 +83,7 @@ public final class ChunkReader {
     /** Like {@link #forEachBlock(int, int, Consumer)}, for work that is efficient from {@code preferredRowCount} rows. */
     public void forEachBlock(int firstRow, int rowCount, int preferredRowCount, Consumer<RowBlock> consumer)
             throws IOException {
-        int rowBytes = dimension * Float.BYTES;
-        int blockRowCount = Math.clamp(preferredRowCount, BLOCK_BYTES / rowBytes, MAX_BLOCK_BYTES / rowBytes);
+        int blockRowCount = chooseBlockRowCount(preferredRowCount, dimension);
         int firstStoredRow = findStoredRow(firstRow);
         int storedRowCount = rowCount == 0 ? 0 : findStoredRow(firstRow + rowCount - 1) + 1 - firstStoredRow;
         RowBlock block = new RowBlock(dimension, Math.min(storedRowCount, blockRowCount));

@@ -10,6 +10,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.Member;
@@ -77,11 +78,12 @@ final class GarbageCollector {
         boolean isDraining = member != null && member.draining();
         List<String> blobNames = store.listBlobFiles();
         orphans.updateMarkers(catalog, blobNames);
+        Set<Long> sourceBuildIds = BuildSources.listHeldBuildIds(catalog);
         for (String name : blobNames) {
             if (orphans.isMarked(name)) {
                 continue;
             }
-            boolean isReferenced = isReferenced(catalog, name);
+            boolean isReferenced = isReferenced(catalog, sourceBuildIds, name);
             if (isReferenced && !(isDraining && isReleasableInUse(catalog, name))) {
                 unreleasedCount += RowOrigin.fromFileName(catalog, name) instanceof RowOrigin.None ? 0 : 1;
             } else {
@@ -145,10 +147,11 @@ final class GarbageCollector {
     }
 
     /** A lagging catalog errs on the safe side: it knows neither the newer owners nor that an owner has finished. */
-    private boolean isReferenced(Catalog catalog, String name) {
+    private boolean isReferenced(Catalog catalog, Set<Long> sourceBuildIds, String name) {
         BlobKind.Replication replication = BlobKind.fromName(name).getReplication();
         Blob blob = OrphanedFiles.findListedBlob(catalog, name);
         return catalog.isOwnerActive(BlobNames.getOwnerId(name))
+                || sourceBuildIds.contains(BlobNames.getOwnerId(name))
                 || conversions.isUncommittedOutput(catalog, name)
                 || (blob != null
                         && (replication == BlobKind.Replication.BROADCAST

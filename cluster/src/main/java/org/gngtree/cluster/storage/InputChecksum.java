@@ -2,6 +2,7 @@ package org.gngtree.cluster.storage;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.core.attributes.AttributeChecksum;
@@ -11,7 +12,7 @@ import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.RowChecksum;
 
 /**
- * Checksums of the same rows as they were read from chunks, which link a tree to what was imported. The checksums of
+ * Checksums of the same rows as a build has read them, which link a tree to what was imported. The checksums of
  * disjoint sets of rows add up.
  *
  * @param rowChecksum the {@link RowChecksum} with the ids of the dataset, as a manifest has it
@@ -24,15 +25,21 @@ public record InputChecksum(long rowChecksum, long chunkChecksum, long attribute
 
     /** Returns the checksums of {@code rows}, which belong to {@code chunk}. */
     public static InputChecksum sumRows(Chunk chunk, RowBlock rows) {
+        return sumRows(_ -> chunk.firstId(), rows);
+    }
+
+    /** Returns the checksums of {@code rows}. {@code firstIdFunction} maps an id to the first id of its chunk. */
+    public static InputChecksum sumRows(LongUnaryOperator firstIdFunction, RowBlock rows) {
         int dimension = rows.getDimension();
         long rowSum = 0;
         long chunkSum = 0;
         for (int row = 0; row < rows.getRowCount(); row++) {
             long hash = Hashes.hashRow(rows.getValues(), row * dimension, dimension);
             rowSum += Hashes.combine(hash, rows.getIds()[row]);
-            chunkSum += Hashes.combine(hash, rows.getIds()[row] - chunk.firstId());
+            long firstId = firstIdFunction.applyAsLong(rows.getIds()[row]);
+            chunkSum += Hashes.combine(hash, rows.getIds()[row] - firstId) * getWeight(firstId);
         }
-        return new InputChecksum(rowSum, chunkSum * getWeight(chunk), 0);
+        return new InputChecksum(rowSum, chunkSum, 0);
     }
 
     public InputChecksum addChecksum(InputChecksum other) {
@@ -42,13 +49,18 @@ public record InputChecksum(long rowChecksum, long chunkChecksum, long attribute
                 attributeChecksum + other.attributeChecksum);
     }
 
+    /** Returns whether these are the checksums that the imports and deletions of {@code input} have recorded. */
+    public boolean matchesInput(List<Chunk> input) {
+        return chunkChecksum
+                == input.stream()
+                        .mapToLong(chunk -> chunk.computeLiveContentHash() * getWeight(chunk.firstId()))
+                        .sum();
+    }
+
     /** Given that these are the checksums of {@code input}, describes how {@code manifest} differs from the imported rows. */
     public Optional<String> findMismatch(List<Chunk> input, Manifest manifest) {
         long inputRowCount = input.stream().mapToLong(Chunk::countLiveRows).sum();
-        long recorded = input.stream()
-                .mapToLong(chunk -> chunk.computeLiveContentHash() * getWeight(chunk))
-                .sum();
-        if (chunkChecksum != recorded) {
+        if (!matchesInput(input)) {
             return Optional.of("the " + inputRowCount + " input rows differ from the checksums recorded at import");
         }
         return manifest.getRowCount() == inputRowCount && manifest.getRowChecksum() == rowChecksum
@@ -68,7 +80,7 @@ public record InputChecksum(long rowChecksum, long chunkChecksum, long attribute
     }
 
     /** An odd factor is invertible, so it loses no difference. */
-    private static long getWeight(Chunk chunk) {
-        return Hashes.combine(0, chunk.firstId()) | 1;
+    private static long getWeight(long firstId) {
+        return Hashes.combine(0, firstId) | 1;
     }
 }

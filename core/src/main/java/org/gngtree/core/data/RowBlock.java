@@ -135,7 +135,8 @@ public final class RowBlock {
         copyPayloads(source, sourceRow, targetRow, count);
     }
 
-    private void copyPayloads(RowBlock source, int sourceRow, int targetRow, int count) {
+    /** Like {@link #copyRows}, for the payloads alone. */
+    public void copyPayloads(RowBlock source, int sourceRow, int targetRow, int count) {
         if (payloads != null || source.payloads != null) {
             for (int index = 0; index < count; index++) {
                 requirePayloads().copyPayload(source.payloads, sourceRow + index, targetRow + index);

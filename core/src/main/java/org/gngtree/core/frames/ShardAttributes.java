@@ -1,6 +1,7 @@
 package org.gngtree.core.frames;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.gngtree.core.attributes.AttributeChecksum;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.attributes.Condition;
 import org.gngtree.core.attributes.FilterTable;
 import org.gngtree.core.attributes.PayloadEncoder;
@@ -84,29 +86,58 @@ public final class ShardAttributes implements FilterTable {
     }
 
     /**
-     * Gives the rows of a subtree their payloads again. {@code block} has these rows in index order from {@code firstRow} on.
+     * Gives rows their payloads again, and returns their {@link AttributeChecksum}. {@code block} has the ids of the ascending row
+     * indexes {@code rows}.
      *
-     * @param selectors the dataset's columns, which must include those of the subtree
+     * @param selectors the dataset's columns, which must include those of the shard
      */
-    public void attachPayloads(int subtreeIndex, List<ColumnSelector> selectors, RowBlock block, int firstRow)
-            throws IOException {
-        visitSegments(
-                subtreeIndex,
-                (segmentRow, rowCount, values) ->
-                        new PayloadEncoder(selectors, values, rowCount).attachPayloads(block, firstRow + segmentRow));
+    public long attachPayloads(int[] rows, List<ColumnSelector> selectors, RowBlock block) throws IOException {
+        long checksum = 0;
+        for (int index = 0; index < rows.length; ) {
+            int subtreeIndex = findSubtreeIndex(rows[index]);
+            IndexSubtree subtree = shard.getSubtrees().get(subtreeIndex);
+            Map<String, SubtreeColumn> stored = openColumns(subtreeIndex);
+            int[] segmentEnds = subtree.getSegmentEnds();
+            for (int segment = 0; segment < segmentEnds.length; segment++) {
+                int firstRow = subtree.getRoot().firstRow() + (segment == 0 ? 0 : segmentEnds[segment - 1]);
+                int endRow = subtree.getRoot().firstRow() + segmentEnds[segment];
+                int start = index;
+                while (index < rows.length && rows[index] < endRow) {
+                    index++;
+                }
+                if (index > start && !stored.isEmpty()) {
+                    Map<String, AttributeColumn> values = decodeSegment(stored, segment);
+                    if (index - start < endRow - firstRow) {
+                        values = ColumnSet.fromColumns(values)
+                                .copyRows(Arrays.stream(rows, start, index)
+                                        .map(row -> row - firstRow)
+                                        .toArray())
+                                .columns();
+                    }
+                    checksum += AttributeChecksum.sumColumns(values, Arrays.copyOfRange(block.getIds(), start, index));
+                    new PayloadEncoder(selectors, values, index - start).attachPayloads(block, start);
+                }
+            }
+        }
+        return checksum;
     }
 
     /** Returns the {@link AttributeChecksum} of the values that the frames of a subtree hold. */
     public long computeChecksum(int subtreeIndex) throws IOException {
-        int firstRow = shard.getSubtrees().get(subtreeIndex).getRoot().firstRow();
-        long[] sum = {0};
-        visitSegments(subtreeIndex, (segmentRow, rowCount, values) -> {
-            sum[0] += AttributeChecksum.sumColumns(values, shard.getIds(firstRow + segmentRow, rowCount));
-        });
-        return sum[0];
+        IndexSubtree subtree = shard.getSubtrees().get(subtreeIndex);
+        Map<String, SubtreeColumn> stored = openColumns(subtreeIndex);
+        int[] segmentEnds = subtree.getSegmentEnds();
+        long checksum = 0;
+        for (int segment = 0; segment < segmentEnds.length && !stored.isEmpty(); segment++) {
+            int segmentRow = segment == 0 ? 0 : segmentEnds[segment - 1];
+            checksum += AttributeChecksum.sumColumns(
+                    decodeSegment(stored, segment),
+                    shard.getIds(subtree.getRoot().firstRow() + segmentRow, segmentEnds[segment] - segmentRow));
+        }
+        return checksum;
     }
 
-    private void visitSegments(int subtreeIndex, SegmentVisitor visitor) throws IOException {
+    private Map<String, SubtreeColumn> openColumns(int subtreeIndex) throws IOException {
         Map<String, SubtreeColumn> stored = new HashMap<>();
         for (String name : shard.listColumnNames()) {
             SubtreeColumn column = openColumn(name, subtreeIndex);
@@ -114,15 +145,13 @@ public final class ShardAttributes implements FilterTable {
                 stored.put(name, column);
             }
         }
-        int[] segmentEnds = shard.getSubtrees().get(subtreeIndex).getSegmentEnds();
-        for (int segment = 0; segment < segmentEnds.length && !stored.isEmpty(); segment++) {
-            Map<String, AttributeColumn> values = new HashMap<>();
-            for (Map.Entry<String, SubtreeColumn> column : stored.entrySet()) {
-                values.put(column.getKey(), column.getValue().decodeSegment(segment));
-            }
-            int segmentRow = segment == 0 ? 0 : segmentEnds[segment - 1];
-            visitor.visitSegment(segmentRow, segmentEnds[segment] - segmentRow, values);
-        }
+        return stored;
+    }
+
+    private static Map<String, AttributeColumn> decodeSegment(Map<String, SubtreeColumn> stored, int segment) {
+        Map<String, AttributeColumn> values = new HashMap<>();
+        stored.forEach((name, column) -> values.put(name, column.decodeSegment(segment)));
+        return values;
     }
 
     private int findSubtreeIndex(int row) {
@@ -159,11 +188,5 @@ public final class ShardAttributes implements FilterTable {
     @FunctionalInterface
     public interface ColumnLoader {
         ShardColumn loadColumn(String name) throws IOException;
-    }
-
-    @FunctionalInterface
-    private interface SegmentVisitor {
-        /** {@code firstRow} counts from the subtree's first row. */
-        void visitSegment(int firstRow, int rowCount, Map<String, AttributeColumn> values);
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
@@ -16,6 +17,7 @@ import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.RowRequest;
+import org.gngtree.core.shard.IdColumn;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * read, so damage causes a {@link CorruptDataException} and never a wrong value. Thread-safe.
  */
 public final class RowFile implements RowReader, Closeable {
+    /** Reading this much takes about as long as another request to the device. */
+    private static final int MAX_STREAMED_GAP_SIZE = 128 << 10;
+
     private final ByteSource source;
     private final BlockLayout[] sections;
     /** The row index at which each section starts, followed by the row count. */
@@ -35,7 +40,10 @@ public final class RowFile implements RowReader, Closeable {
     /** Null if the file has no ids, or was opened as damaged. */
     private final @Nullable BlockLayout idSection;
 
-    private RowFile(ByteSource source, BlockLayout[] sections, @Nullable BlockLayout idSection) {
+    private final long minId;
+
+    private RowFile(ByteSource source, BlockLayout[] sections, @Nullable BlockLayout idSection, long minId) {
+        this.minId = minId;
         this.source = source;
         this.sections = sections;
         this.idSection = idSection;
@@ -56,7 +64,9 @@ public final class RowFile implements RowReader, Closeable {
         SectionReader reader = new SectionReader(source, format.createHeader(instanceId));
         RowFileLayout layout = format == RowFileFormat.WITH_IDS ? RowFileLayout.fromBytes(reader.readFrame()) : null;
         BlockLayout[] sections = skipRowSections(reader, ShardShape.fromSummaries(expected.decodeSubtrees()));
-        RowFile file = new RowFile(source, sections, layout == null ? null : layout.skipIdSection(reader));
+        RowFile file = layout == null
+                ? new RowFile(source, sections, null, 0)
+                : new RowFile(source, sections, layout.skipIdSection(reader), layout.minId());
         reader.readFrame();
         reader.checkEndOfFile();
         return file;
@@ -79,7 +89,7 @@ public final class RowFile implements RowReader, Closeable {
         if (format == RowFileFormat.WITH_IDS) {
             reader.skipFrame(RowFileLayout.computeEncodedSize(shape));
         }
-        return new RowFile(source, skipRowSections(reader, shape), null);
+        return new RowFile(source, skipRowSections(reader, shape), null, 0);
     }
 
     /** Returns the layout of each subtree's rows. */
@@ -122,6 +132,74 @@ public final class RowFile implements RowReader, Closeable {
                     part.records,
                     (values, index) -> visitor.visitRow(part.firstIndex + index, values));
         }
+    }
+
+    /** Returns whether {@link #readIds} is supported. */
+    public boolean hasIds() {
+        return idSection != null;
+    }
+
+    /** Returns the ids of the rows at the ascending {@code rowIndexes}. */
+    public long[] readIds(int[] rowIndexes) throws IOException {
+        BlockLayout section = Objects.requireNonNull(idSection, "the row file has no ids");
+        int maxLoadCount = RecordReader.getMaxLoadCount(section);
+        RecordReader reader = new RecordReader();
+        long[] ids = new long[rowIndexes.length];
+        for (int index = 0; index < ids.length; ) {
+            int endRow = Math.min(rowIndexes[index] + maxLoadCount, rowIndexes[ids.length - 1] + 1);
+            reader.loadRecords(source, section, rowIndexes[index], endRow);
+            for (; index < ids.length && rowIndexes[index] < endRow; index++) {
+                int offset = reader.locateRecord(rowIndexes[index]);
+                ids[index] = minId + IdColumn.decodeDifference(reader.getBytes(), offset, section.recordSize());
+            }
+        }
+        return ids;
+    }
+
+    /**
+     * Passes the rows at the strictly ascending {@code rowIndexes} to {@code visitor}, with large sequential reads.
+     *
+     * @param ids the id of each of those rows
+     * @param blockRowCount the most rows in a block. Each block overwrites the last
+     */
+    public void streamRows(int[] rowIndexes, long[] ids, int blockRowCount, Consumer<RowBlock> visitor)
+            throws IOException {
+        RowBlock block = new RowBlock(dimension, blockRowCount);
+        int maxDistance = 1 + MAX_STREAMED_GAP_SIZE / (dimension * Float.BYTES);
+        for (SectionRecords part : splitBySection(rowIndexes)) {
+            int[] records = part.records;
+            for (int start = 0, end = 1; start < records.length; start = end++) {
+                while (end < records.length && records[end] - records[end - 1] <= maxDistance) {
+                    end++;
+                }
+                RecordReader.streamRows(
+                        source,
+                        part.section,
+                        records[start],
+                        records[end - 1] + 1,
+                        block.getValues(),
+                        (firstRecord, recordCount) -> {
+                            int firstIndex = findCeiling(records, firstRecord);
+                            int rowCount = findCeiling(records, firstRecord + recordCount) - firstIndex;
+                            block.clear();
+                            block.reserveRows(rowCount);
+                            for (int row = 0; row < rowCount && rowCount < recordCount; ) {
+                                int runLength = RowBlock.measureRun(records, firstIndex + row, firstIndex + rowCount);
+                                block.copyRows(block, records[firstIndex + row] - firstRecord, row, runLength);
+                                row += runLength;
+                            }
+                            System.arraycopy(ids, part.firstIndex + firstIndex, block.getIds(), 0, rowCount);
+                            if (rowCount > 0) {
+                                visitor.accept(block);
+                            }
+                        });
+            }
+        }
+    }
+
+    private static int findCeiling(int[] ascendingValues, int value) {
+        int position = Arrays.binarySearch(ascendingValues, value);
+        return position >= 0 ? position : -position - 1;
     }
 
     private List<SectionRecords> splitBySection(int[] rowIndexes) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.CorruptDataException;
@@ -115,6 +116,26 @@ class RowFileTest {
         System.arraycopy(other, 0, shard.bytes, 0, other.length);
         assertThatThrownBy(() -> shard.openFile(other)).isInstanceOf(CorruptDataException.class);
         assertThatThrownBy(() -> openedBefore.readRows(0, new long[1])).isInstanceOf(CorruptDataException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.5, 0.0005})
+    void streamsSelectedRowsWithTheirIds(double selectedFraction) throws IOException {
+        TestShard shard = createShard(InputKind.values()[0], 3000, 512);
+        Random random = new Random(1);
+        int[] rowIndexes = IntStream.range(0, shard.rows.getRowCount())
+                .filter(row -> row == 1 || random.nextDouble() < selectedFraction)
+                .toArray();
+        RowBlock expected = new RowBlock(512, rowIndexes.length);
+        expected.addRows(shard.rows, rowIndexes, 0, rowIndexes.length);
+        RowFile file = shard.openFile(shard.bytes);
+
+        RowBlock streamed = new RowBlock(512, rowIndexes.length);
+        file.streamRows(rowIndexes, file.hasIds() ? file.readIds(rowIndexes) : expected.getIds(), 7, streamed::addRows);
+
+        assertThat(file.hasIds()).isEqualTo(format == RowFileFormat.WITH_IDS);
+        assertThat(streamed.getIds()).isEqualTo(expected.getIds());
+        assertThat(streamed.getValues()).isEqualTo(expected.getValues());
     }
 
     private TestShard createShard(InputKind kind, int subtreeRowCount, int dimension) throws IOException {

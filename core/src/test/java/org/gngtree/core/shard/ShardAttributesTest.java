@@ -61,13 +61,11 @@ class ShardAttributesTest {
         long[] ids = shard.getIds(0, rowCount);
         int[] allRows = IntStream.range(0, rowCount).toArray();
         RowBlock restored = RowBlock.wrap(1, 0, vectors);
+        System.arraycopy(ids, 0, restored.getIds(), 0, rowCount);
+        assertThat(attributes.attachPayloads(allRows, columns, restored)).isEqualTo(expectedChecksum);
         long checksum = 0;
         for (int index = 0; index < subtrees.size(); index++) {
-            attributes.attachPayloads(
-                    index,
-                    columns,
-                    restored,
-                    shard.getSubtrees().get(index).getRoot().firstRow());
+
             checksum += attributes.computeChecksum(index);
         }
         assertThat(checksum)

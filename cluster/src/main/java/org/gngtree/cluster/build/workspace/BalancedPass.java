@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.membership.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class BalancedPass<R> {
 
     private final NodeContext node;
     private final Workspace workspace;
+    private final SourcePlan sources;
     private final PartitionQueue queue;
     private final Function<List<Integer>, R> localFunction;
     private final BiFunction<String, List<Integer>, R> remoteFunction;
@@ -39,12 +41,14 @@ final class BalancedPass<R> {
     BalancedPass(
             NodeContext node,
             Workspace workspace,
+            SourcePlan sources,
             PartitionQueue queue,
             Function<List<Integer>, R> localFunction,
             BiFunction<String, List<Integer>, R> remoteFunction,
             ReduceTotal<R> total) {
         this.node = node;
         this.workspace = workspace;
+        this.sources = sources;
         this.queue = queue;
         this.localFunction = localFunction;
         this.remoteFunction = remoteFunction;
@@ -82,7 +86,10 @@ final class BalancedPass<R> {
                 total.addResult(delegation.result.join());
                 for (int index : delegation.batch) {
                     total.addMove(index, delegation.helper);
-                    workspace.getPartitions().getState(index).clearCaches();
+                    workspace
+                            .getPartitions()
+                            .getState(sources.getChunkSliceIndex(index))
+                            .clearCaches();
                 }
             } else {
                 total.addResult(localFunction.apply(delegation.batch));
@@ -114,7 +121,7 @@ final class BalancedPass<R> {
 
     private synchronized List<Integer> pollLocalBatch() {
         List<Integer> batch = queue.pollFirstBatch(consumerCount);
-        startedRowCount += workspace.getPartitions().countRows(batch);
+        startedRowCount += sources.countMaxRows(batch);
         return batch;
     }
 
@@ -125,7 +132,11 @@ final class BalancedPass<R> {
         }
         List<Integer> batch = queue.pollLastBatch(
                 consumerCount,
-                index -> workspace.getInput().orderReplicas(node, index).contains(helper));
+                index -> !sources.isClustered(index)
+                        && workspace
+                                .getInput()
+                                .orderReplicas(node, sources.getChunkSliceIndex(index))
+                                .contains(helper));
         if (batch.isEmpty()) {
             return null;
         }

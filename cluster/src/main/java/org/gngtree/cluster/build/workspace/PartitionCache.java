@@ -66,12 +66,6 @@ public final class PartitionCache {
                 () -> getState(partitionIndex).getSamples().selectRows(job, levelCount, new int[0]));
     }
 
-    long countRows(List<Integer> partitionIndexes) {
-        return partitionIndexes.stream()
-                .mapToLong(index -> input.partitions().get(index).rowCount())
-                .sum();
-    }
-
     /** Returns the selectors of the open nodes after {@code levelCount} levels. */
     SampleSelectors getSelectors(BuildJob job, int levelCount) {
         return selectorsByLevel.getValue(

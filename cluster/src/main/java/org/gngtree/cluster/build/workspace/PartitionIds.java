@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build.workspace;
 
+import org.gngtree.cluster.build.source.Partition;
 import org.gngtree.core.data.ChunkIds;
 
 /** Converts between the row indexes of a partition and its ids, which may have gaps. */

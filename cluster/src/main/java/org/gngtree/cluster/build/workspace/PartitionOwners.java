@@ -5,12 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.source.RowSources;
+import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Scatter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  * replica can recompute the state, so a lost or outdated set costs time only. Thread-safe.
  */
 public final class PartitionOwners {
+    /** Follows the holder of a row file among the replicas of its partitions. It is no valid node name; see {@link #guardCall}. */
+    private static final String INPUT_CHUNKS = "the input chunks";
+
     private final NodeContext node;
     private final BuildInput input;
     private final SharedValues values;
+    private final RowSources sources;
 
     /** The moves that this node has recorded as the leader. */
     private final SortedMap<Integer, String> ownersByPartition = new TreeMap<>();
@@ -29,7 +37,8 @@ public final class PartitionOwners {
     private BuildJob.@Nullable MovesId movesId;
     private volatile ChunkReplicas cachedReplicas = new ChunkReplicas(Map.of(), List.of());
 
-    PartitionOwners(NodeContext node, BuildInput input, SharedValues values) {
+    PartitionOwners(NodeContext node, BuildInput input, SharedValues values, RowSources sources) {
+        this.sources = sources;
         this.node = node;
         this.input = input;
         this.values = values;
@@ -51,14 +60,37 @@ public final class PartitionOwners {
     public Function<Integer, List<String>> loadReplicaOrder(BuildJob job) {
         Map<Integer, String> owners = values.getMoves(job).ownersByPartition();
         ChunkReplicas replicas = getChunkReplicas();
-        return index -> requireLiveReplica(
-                index,
-                preferOwner(
-                        replicas.isCurrentIn(node.getCatalog())
-                                ? input.orderReplicas(
-                                        node, index, replicas.byPartition().get(index))
-                                : input.orderReplicas(node, index),
-                        owners.get(index)));
+        SourcePlan plan = sources.getPlan(job.sourceGeneration());
+        return index -> {
+            if (plan.isClustered(index)) {
+                return List.of(plan.getHolder(index), INPUT_CHUNKS);
+            }
+            int sliceIndex = plan.getChunkSliceIndex(index);
+            return requireLiveReplica(
+                    sliceIndex,
+                    preferOwner(
+                            replicas.isCurrentIn(node.getCatalog())
+                                    ? input.orderReplicas(
+                                            node,
+                                            sliceIndex,
+                                            replicas.byPartition().get(sliceIndex))
+                                    : input.orderReplicas(node, sliceIndex),
+                            owners.get(index)));
+        };
+    }
+
+    /**
+     * Wraps the {@code call} of a {@link Scatter} over {@link #loadReplicaOrder}. Where that would fail over from the holder of a row
+     * file or hedge it, the result has the file replaced in the next generation, and throws.
+     */
+    public <R> BiFunction<String, List<Integer>, R> guardCall(BuildJob job, BiFunction<String, List<Integer>, R> call) {
+        return (worker, indexes) -> {
+            if (worker.equals(INPUT_CHUNKS)) {
+                throw sources.replacePartitions(
+                        job.sourceGeneration(), indexes, "a call of " + node.getName() + " has failed or is overdue");
+            }
+            return call.apply(worker, indexes);
+        };
     }
 
     /** Each aggregator or relay would otherwise repeat the timeouts of its calls, for each of its own substitutes and halves. */

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.gngtree.cluster.build.source.Partition;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.column.ChunkColumnService;
 import org.gngtree.cluster.runtime.Scheduler;

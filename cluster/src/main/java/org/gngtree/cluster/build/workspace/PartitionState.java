@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.workspace;
 
 import java.util.BitSet;
 import java.util.List;
+import org.gngtree.cluster.build.source.Partition;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.RowBlock;

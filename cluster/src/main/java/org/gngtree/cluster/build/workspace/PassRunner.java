@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -55,13 +56,15 @@ final class PassRunner<A, R> {
         BuildInput input = workspace.getInput();
         long rowBytes = BuildSizing.estimateEncodedBytes(1, input.dimension())
                 + input.columns().estimateMemoryBytes(1);
+        SourcePlan sources = workspace.getSources(job);
         ReduceTotal<R> total = new ReduceTotal<>(task);
         BalancedPass<R> pass = new BalancedPass<>(
                 node,
                 workspace,
+                sources,
                 new PartitionQueue(
                         partitions,
-                        index -> input.partitions().get(index).rowCount(),
+                        sources::getMaxRowCount,
                         workspace.getPartitions().pieceRowCount,
                         task.getMaxBatchBytes(node.settings()) / rowBytes),
                 task.prepareTask(
@@ -91,19 +94,24 @@ final class PassRunner<A, R> {
     }
 
     private void offerHelp(Workspace workspace, BuildJob job, List<Integer> ownPartitions) {
+        SourcePlan sources = workspace.getSources(job);
         long shareRowCount = BuildSizing.computeShare(
                 node.settings(),
                 workspace.getInput().rowCount(),
                 node.peers().listAvailableWorkers().size());
-        long spareRowCount = (long) (MAX_SHARE_FACTOR * shareRowCount)
-                - workspace.getPartitions().countRows(ownPartitions);
+        long spareRowCount = (long) (MAX_SHARE_FACTOR * shareRowCount) - sources.countMaxRows(ownPartitions);
         getPasses(workspace).spareRowCount.set(spareRowCount);
         if (spareRowCount <= 0) {
             return;
         }
         Map<String, Integer> sharedCounts = new TreeMap<>();
         for (int index : ownPartitions) {
-            workspace.getInput().orderReplicas(node, index).forEach(peer -> sharedCounts.merge(peer, 1, Integer::sum));
+            if (!sources.isClustered(index)) {
+                workspace
+                        .getInput()
+                        .orderReplicas(node, sources.getChunkSliceIndex(index))
+                        .forEach(peer -> sharedCounts.merge(peer, 1, Integer::sum));
+            }
         }
         sharedCounts
                 .keySet()
@@ -118,7 +126,7 @@ final class PassRunner<A, R> {
     }
 
     private byte[] computeDelegatedBatch(Workspace workspace, BatchRequest request) {
-        long rowCount = workspace.getPartitions().countRows(request.partitions);
+        long rowCount = workspace.getSources(request.job).countMaxRows(request.partitions);
         if (getPasses(workspace).spareRowCount.getAndAdd(-rowCount) <= 0) {
             throw new ApiException(
                     ErrorCode.OVERLOADED,

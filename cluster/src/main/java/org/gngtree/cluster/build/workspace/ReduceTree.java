@@ -47,7 +47,7 @@ public final class ReduceTree<A, R> {
                 workspace,
                 workspace.getOwners().attachMoves(job),
                 task.getArgumentCodec().encoder().apply(arguments),
-                workspace.getInput().listPartitionIndexes(),
+                workspace.getSources(job).listPartitionIndexes(),
                 Integer.MAX_VALUE);
         workspace.getOwners().recordMoves(total.getNewOwners());
         return total.getResult();
@@ -82,7 +82,11 @@ public final class ReduceTree<A, R> {
                 node.peers().callNode(worker, method, new Request(job, arguments, indexes, childHeight));
         ReduceTotal<R> total = new ReduceTotal<>(task);
         if (childHeight == 0) {
-            new Scatter<>(node.scheduler(), HedgePolicy.BUILD, replicaFunction, call)
+            new Scatter<>(
+                            node.scheduler(),
+                            HedgePolicy.BUILD,
+                            replicaFunction,
+                            workspace.getOwners().guardCall(job, call))
                     .monitorStragglersWith(node.catalogClient().getSpeeds())
                     .streamReplies(partitions, total::addReply);
         } else {

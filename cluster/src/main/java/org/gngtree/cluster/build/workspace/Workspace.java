@@ -1,11 +1,15 @@
 package org.gngtree.cluster.build.workspace;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.build.source.PartitionReader;
+import org.gngtree.cluster.build.source.RowSources;
+import org.gngtree.cluster.build.source.SourceFiles;
+import org.gngtree.cluster.build.source.SourceInput;
+import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.storage.BlobStore;
 
 /** The state of one build on one node. All of it can be recomputed, so losing it costs time only. Thread-safe. */
 public final class Workspace {
@@ -13,13 +17,38 @@ public final class Workspace {
     private final SharedValues values;
     private final PartitionCache partitions;
     private final PartitionOwners owners;
+    private final RowSources rowSources;
     private final Map<Class<?>, StageState> stageStates = new LinkedHashMap<>();
 
-    Workspace(NodeContext node, BlobStore store, EditCache edits, BuildInput input) {
+    Workspace(SourceFiles files, long buildId, BuildInput input) {
+        NodeContext node = files.node();
+        this.rowSources = new RowSources(
+                files,
+                new SourceInput(
+                        buildId,
+                        input.dimension(),
+                        input.partitions(),
+                        input.columns().bytesPerRow() == 0
+                                ? List.of()
+                                : input.columns().columns()));
         this.input = input;
         this.values = new SharedValues(node);
-        this.partitions = new PartitionCache(node, store, edits, input, values);
-        this.owners = new PartitionOwners(node, input, values);
+        this.partitions = new PartitionCache(node, files.store(), files.edits(), input, values);
+        this.owners = new PartitionOwners(node, input, values, rowSources);
+    }
+
+    public RowSources getRowSources() {
+        return rowSources;
+    }
+
+    /** Returns the partitions that {@code job} reads. The first call can block. */
+    public SourcePlan getSources(BuildJob job) {
+        return rowSources.getPlan(job.sourceGeneration());
+    }
+
+    /** Returns the reader of one of the partitions of {@code job}. The first call can block. */
+    public PartitionReader openPartition(BuildJob job, int partitionIndex) {
+        return rowSources.openPartition(job.sourceGeneration(), partitionIndex);
     }
 
     public PartitionOwners getOwners() {

@@ -10,12 +10,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.source.SourceFiles;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
-import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
-import org.gngtree.cluster.storage.BlobStore;
 
 /** The workspaces of this node. One is discarded once it is unused and its build has ended or gone quiet. */
 public final class Workspaces {
@@ -23,15 +22,13 @@ public final class Workspaces {
     private static final Duration REPAIR_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
     private final NodeContext node;
-    private final BlobStore store;
-    private final EditCache edits;
-    private final Map<BuildKey, Entry> entries = new LinkedHashMap<>();
+    private final SourceFiles files;
+    private final Map<Key, Entry> entries = new LinkedHashMap<>();
     private final List<Consumer<Workspace>> startListeners = new ArrayList<>();
 
-    public Workspaces(NodeContext node, BlobStore store, EditCache edits) {
-        this.node = node;
-        this.store = store;
-        this.edits = edits;
+    public Workspaces(SourceFiles files) {
+        this.node = files.node();
+        this.files = files;
         registerHandler(
                 SharedValues.READ_PIECE,
                 (workspace, request) -> workspace.getValues().readPiece(request));
@@ -65,7 +62,8 @@ public final class Workspaces {
         }
         Entry entry;
         synchronized (this) {
-            entry = entries.computeIfAbsent(job.key(), _ -> new Entry(createWorkspace(catalog, job)));
+            entry = entries.computeIfAbsent(
+                    new Key(job.key(), catalog.findHistoryId()), _ -> new Entry(createWorkspace(catalog, job)));
             entry.userCount++;
             entry.isRepair |= job.repair();
         }
@@ -83,7 +81,7 @@ public final class Workspaces {
         List<Workspace> discarded = new ArrayList<>();
         synchronized (this) {
             entries.entrySet()
-                    .removeIf(entry -> isExpired(entry.getKey().id(), entry.getValue())
+                    .removeIf(entry -> isExpired(entry.getKey().build.id(), entry.getValue())
                             && discarded.add(entry.getValue().workspace));
         }
         discarded.forEach(Workspace::discardState);
@@ -91,7 +89,7 @@ public final class Workspaces {
 
     private Workspace createWorkspace(Catalog catalog, BuildJob job) {
         Workspace workspace = new Workspace(
-                node, store, edits, BuildInput.fromCatalog(catalog, job.key().id()));
+                files, job.key().id(), BuildInput.fromCatalog(catalog, job.key().id()));
         if (!job.repair()) {
             startListeners.forEach(listener -> listener.accept(workspace));
         }
@@ -113,6 +111,9 @@ public final class Workspaces {
                         .isPresent()
                 || node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
     }
+
+    /** After a forced recovery, a partition index of the same build can denote other rows. */
+    private record Key(BuildKey build, String historyId) {}
 
     private static final class Entry {
         private final Workspace workspace;

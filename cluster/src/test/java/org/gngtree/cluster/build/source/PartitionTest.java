@@ -1,4 +1,4 @@
-package org.gngtree.cluster.build.workspace;
+package org.gngtree.cluster.build.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

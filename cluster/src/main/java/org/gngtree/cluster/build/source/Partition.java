@@ -1,4 +1,4 @@
-package org.gngtree.cluster.build.workspace;
+package org.gngtree.cluster.build.source;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ public record Partition(Chunk chunk, int firstRow, int rowCount, int replicaOffs
     private static final int MAX_SLICES_PER_CHUNK = 256;
 
     /** Cuts {@code chunks} into at least {@code partitionCount} slices, as far as their rows and the limit per chunk allow, and one or more each. */
-    static List<Partition> sliceChunks(List<Chunk> chunks, int partitionCount) {
+    public static List<Partition> sliceChunks(List<Chunk> chunks, int partitionCount) {
         List<Partition> partitions = new ArrayList<>();
         for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
             Chunk chunk = chunks.get(chunkIndex);
@@ -32,7 +32,7 @@ public record Partition(Chunk chunk, int firstRow, int rowCount, int replicaOffs
         return partitions;
     }
 
-    List<String> getReplicas(Catalog catalog) {
+    public List<String> getReplicas(Catalog catalog) {
         return catalog.requireBlob(chunk.blobName()).replicas();
     }
 }

@@ -1,0 +1,192 @@
+package org.gngtree.cluster.build.source;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.query.cache.ShardCache;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.frames.ShardAttributes;
+import org.gngtree.core.gng.RowGroups;
+import org.gngtree.core.rows.RowFile;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a slice of a row file, without the rows of removed files and the deleted ones. The shard's index supplies the payloads. */
+final class RowFileReader implements PartitionReader {
+    private final SourceFiles files;
+    private final SourceInput input;
+    private final SourceVersion version;
+    private final RowFileSlice slice;
+    private final LiveChunks chunks;
+
+    /** Has the rows of the shard supplied by the chunks from now on. */
+    private final Runnable failureReporter;
+
+    /** Null until the ids of the slice have been read. */
+    private volatile @Nullable DeadRows deadRows;
+
+    RowFileReader(
+            SourceFiles files,
+            SourceInput input,
+            SourceVersion version,
+            RowFileSlice slice,
+            LiveChunks chunks,
+            Runnable failureReporter) {
+        this.files = files;
+        this.input = input;
+        this.version = version;
+        this.slice = slice;
+        this.chunks = chunks;
+        this.failureReporter = failureReporter;
+    }
+
+    @Override
+    public InputChecksum streamRows(int preferredRowCount, Consumer<RowBlock> visitor) {
+        List<InputChecksum> checksums = new ArrayList<>();
+        reportFailure(() -> {
+            long attributeChecksum = streamSelection(selectLiveRows(), preferredRowCount, block -> {
+                checksums.add(chunks.sumRows(block));
+                visitor.accept(block);
+            });
+            checksums.add(new InputChecksum(0, 0, attributeChecksum));
+        });
+        return checksums.stream().reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
+    }
+
+    @Override
+    public void readRows(int[] rowIndexes, Consumer<RowBlock> visitor) {
+        if (rowIndexes.length > 0) {
+            reportFailure(() -> streamSelection(selectRows(rowIndexes), 0, visitor));
+        }
+    }
+
+    /** No other worker can read this partition, so the cause does not matter. */
+    private void reportFailure(Runnable read) {
+        try {
+            read.run();
+        } catch (RuntimeException error) {
+            failureReporter.run();
+            throw error;
+        }
+    }
+
+    private Selection selectLiveRows() {
+        Selection all = loadIds(RowGroups.createRange(slice.firstRow(), slice.rowCount()));
+        return files.node().scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
+            int[] rows = all.rows;
+            long[] ids = all.ids;
+            IntStream.Builder deadIndexes = IntStream.builder();
+            int liveCount = 0;
+            for (int index = 0; index < rows.length; index++) {
+                if (chunks.containsId(ids[index])) {
+                    rows[liveCount] = rows[index];
+                    ids[liveCount++] = ids[index];
+                } else {
+                    deadIndexes.add(index);
+                }
+            }
+            deadRows = new DeadRows(deadIndexes.build().toArray());
+            return liveCount == rows.length
+                    ? all
+                    : new Selection(Arrays.copyOf(rows, liveCount), Arrays.copyOf(ids, liveCount));
+        });
+    }
+
+    private Selection selectRows(int[] liveIndexes) {
+        DeadRows dead = deadRows;
+        if (dead == null) {
+            selectLiveRows();
+            return selectRows(liveIndexes);
+        }
+        int[] rows = new int[liveIndexes.length];
+        for (int index = 0, deadCount = 0; index < rows.length; index++) {
+            while (deadCount < dead.indexes.length && dead.indexes[deadCount] <= liveIndexes[index] + deadCount) {
+                deadCount++;
+            }
+            rows[index] = slice.firstRow() + liveIndexes[index] + deadCount;
+        }
+        return loadIds(rows);
+    }
+
+    private Selection loadIds(int[] rows) {
+        String name = version.key().getRowsName(slice.shardIndex());
+        long[] storedIds = files.store().streamBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
+            RowFile file = RowFile.open(source, name, version.manifest().getSummary(slice.shardIndex()));
+            return file.hasIds() ? file.readIds(rows) : new long[0];
+        });
+        if (storedIds.length > 0) {
+            return new Selection(rows, storedIds);
+        }
+        long[] ids = files.shards()
+                .useShard(
+                        version.key().getIndexName(slice.shardIndex()),
+                        shard -> files.node()
+                                .scheduler()
+                                .runWork(
+                                        Scheduler.WorkClass.EXPENSIVE_QUERY,
+                                        () -> Arrays.stream(rows)
+                                                .mapToLong(shard::getId)
+                                                .toArray()));
+        return new Selection(rows, ids);
+    }
+
+    /** Returns the checksum of the attributes. */
+    private long streamSelection(Selection selection, int preferredRowCount, Consumer<RowBlock> visitor) {
+        if (input.columns().isEmpty()
+                || !version.manifest()
+                        .getSummary(slice.shardIndex())
+                        .getFormat()
+                        .hasColumns()) {
+            streamValues(selection, preferredRowCount, visitor);
+            return 0;
+        }
+        PayloadBuffer payloads = new PayloadBuffer(selection.ids);
+        long checksum = loadPayloads(selection.rows, payloads.getRows());
+        streamValues(selection, preferredRowCount, payloads.attachBefore(visitor));
+        return checksum;
+    }
+
+    /** The lease ends before the frames are decoded, because queries may wait for it while background work waits for them. */
+    private long loadPayloads(int[] rows, RowBlock destination) {
+        ShardAttributes attributes;
+        try (ShardCache.Lease lease =
+                Tasks.joinUnwrapped(files.shards().acquireShard(version.key().getIndexName(slice.shardIndex())))) {
+            attributes = new ShardAttributes(lease.getShard(), lease::loadColumn).loadColumns(input.columns());
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return files.node()
+                .scheduler()
+                .runWork(
+                        Scheduler.WorkClass.BACKGROUND,
+                        () -> attributes.attachPayloads(rows, input.columns(), destination));
+    }
+
+    private void streamValues(Selection selection, int preferredRowCount, Consumer<RowBlock> visitor) {
+        if (selection.rows.length == 0) {
+            return;
+        }
+        String name = version.key().getRowsName(slice.shardIndex());
+        int blockRowCount = Math.min(
+                ChunkReader.chooseBlockRowCount(preferredRowCount, input.dimension()),
+                selection.rows[selection.rows.length - 1] - selection.rows[0] + 1);
+        files.store().streamBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
+            RowFile.open(source, name, version.manifest().getSummary(slice.shardIndex()))
+                    .streamRows(selection.rows, selection.ids, blockRowCount, visitor);
+            return true;
+        });
+    }
+
+    /** Ascending row indexes of the shard, and their ids. */
+    private record Selection(int[] rows, long[] ids) {}
+
+    /** The ascending indexes in the slice of the rows that are not live. */
+    private record DeadRows(int[] indexes) {}
+}
