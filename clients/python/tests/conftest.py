@@ -105,3 +105,10 @@ def dataset(client, rows, labels):
 def new_dataset(client):
     """A handle of a dataset that does not exist yet."""
     return client.get_dataset(f"dataset-{random.getrandbits(64)}")
+
+
+@pytest.fixture
+def environment(cluster, monkeypatch):
+    monkeypatch.setenv("GNGTREE_ENDPOINT", ",".join(cluster.endpoints))
+    monkeypatch.setenv("GNGTREE_TOKEN", cluster.read_token("admin"))
+    monkeypatch.setenv("GNGTREE_CA_CERTIFICATE", str(cluster.ca_certificate))

@@ -27,13 +27,6 @@ def gallery(client, rows):
     return dataset
 
 
-@pytest.fixture
-def environment(cluster, monkeypatch):
-    monkeypatch.setenv("GNGTREE_ENDPOINT", ",".join(cluster.endpoints))
-    monkeypatch.setenv("GNGTREE_TOKEN", cluster.read_token("admin"))
-    monkeypatch.setenv("GNGTREE_CA_CERTIFICATE", str(cluster.ca_certificate))
-
-
 def count_votes(rows, vectors, values, k, max_distance=np.inf):
     """Returns each group's value, score and matches, in the order of an answer."""
     matches = defaultdict(list)

@@ -33,7 +33,7 @@ class AttributeColumn(NamedTuple):
         """Returns the values of the rows from `start` below `end`. The cluster parses strings by the column's type."""
         encoded_values = []
         for row, value in enumerate(_list_values(self.values, start, end), start):
-            type_name, encoded = _encode_value(value, self.name, row)
+            type_name, encoded = _encode_cell(value, self.name, row)
             if type_name not in (None, "string", self.type_name):
                 raise TypeError(
                     f"attributes[{self.name!r}][{row}] is {value!r}, but the column has the type {self.type_name}"
@@ -71,7 +71,7 @@ def list_attribute_columns(
 def _infer_type(name: str, values: Any) -> str:
     for start in range(0, len(values), _SCAN_ROW_COUNT):
         for row, value in enumerate(_list_values(values, start, start + _SCAN_ROW_COUNT), start):
-            if type_name := _encode_value(value, name, row)[0]:
+            if type_name := _encode_cell(value, name, row)[0]:
                 return type_name
     raise ValueError(f"the new column attributes[{name!r}] has only nulls, so its type is unknown; omit it")
 
@@ -82,7 +82,11 @@ def _list_values(values: Any, start: int, end: int) -> list[object]:
     return list(part.to_pylist() if hasattr(part, "to_pylist") else part)
 
 
-def _encode_value(value: object, name: str, row: int) -> tuple[str | None, AttributeValue]:
+def _encode_cell(value: object, name: str, row: int) -> tuple[str | None, AttributeValue]:
+    return encode_value(value, lambda: f"attributes[{name!r}][{row}]")
+
+
+def encode_value(value: object, describe_location: Callable[[], str]) -> tuple[str | None, AttributeValue]:
     """Returns the type, or None for a null, and the JSON value."""
     if isinstance(value, np.generic):
         # A datetime64 of nanoseconds would become an integer.
@@ -101,7 +105,7 @@ def _encode_value(value: object, name: str, row: int) -> tuple[str | None, Attri
     ):
         return "date", datetime.date.isoformat(value)
     raise ValueError(
-        f"attributes[{name!r}][{row}] is {value!r}, expected a string, a 64-bit integer, a date without a time, "
+        f"{describe_location()} is {value!r}, expected a string, a 64-bit integer, a date without a time, "
         "or None; a float must be an integer below 2**53"
     )
 

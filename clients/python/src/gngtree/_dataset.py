@@ -1,10 +1,12 @@
 """The operations on one dataset."""
 
+import json
 import operator
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
+from urllib.parse import urlencode
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -15,6 +17,7 @@ from ._candidates import CandidateList, create_vector_request, parse_candidates
 from ._columns import ColumnOptions, bind_queries, bind_rows
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
+from ._filters import Filter, encode_filter
 from ._generations import KnownGenerations
 from ._import import ImportOptions, LabelSequence, import_rows
 from ._limits import MAX_K
@@ -43,7 +46,8 @@ class Dataset:
     Every search is exact and is answered by one version of the index, however many requests it takes. `version`
     selects that version, and `min_version` is the oldest one that may answer; the default is the latest one.
     `min_revision` is the oldest revision that may answer; the client raises it to the highest of its earlier answers.
-    `attributes` names the attribute columns whose values come with each hit.
+    `filter` restricts a search to the rows that meet its conditions, as in `{"finger": {"in": [1, 2]}}`.
+    `attributes` names the attribute columns whose values come with each hit. `case_id` goes into the audit log.
     Coordinates are rounded to float32, and distances are squared Euclidean distances in float64.
     The columns of a data frame and the elements of a Series are matched to the dataset's column names.
     """
@@ -162,7 +166,9 @@ class Dataset:
         queries: ArrayLike,
         k: int,
         *,
+        filter: Filter | None = None,
         attributes: str | Sequence[str] = (),
+        case_id: str | None = None,
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -177,7 +183,8 @@ class Dataset:
         vectors = self._convert_coordinates("queries", queries, 1, 2)
         matrix = np.atleast_2d(vectors)
         version_fields: JsonObject = {"version": version, "min_version": min_version, "min_revision": min_revision}
-        answers = collect_hits(lambda: iterate_neighbors(self._create_sender(attributes), matrix, k, version_fields))
+        send_query = self._create_sender(filter, attributes, case_id)
+        answers = collect_hits(lambda: iterate_neighbors(send_query, matrix, k, version_fields))
         return stack_neighbors(answers, (*vectors.shape[:-1], k), _list_names(attributes))
 
     def find_candidates(
@@ -186,6 +193,7 @@ class Dataset:
         group_by: str | Sequence[str],
         *,
         k: int = 1,
+        filter: Filter | None = None,
         max_distance: float | None = None,
         limit: int = 20,
         include_matches: bool = False,
@@ -203,6 +211,7 @@ class Dataset:
         fields: JsonObject = {
             "group_by": group_by if isinstance(group_by, str) else _list_names(group_by),
             "k": operator.index(k),
+            "filter": encode_filter(filter),
             "max_distance": None if max_distance is None or max_distance == np.inf else float(max_distance),
             "limit": operator.index(limit),
             "include_matches": bool(include_matches),
@@ -221,7 +230,9 @@ class Dataset:
         radius: float | None = None,
         *,
         squared_radius: float | None = None,
+        filter: Filter | None = None,
         attributes: str | Sequence[str] = (),
+        case_id: str | None = None,
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -236,7 +247,9 @@ class Dataset:
                     vector,
                     radius,
                     squared_radius=squared_radius,
+                    filter=filter,
                     attributes=attributes,
+                    case_id=case_id,
                     version=version,
                     min_version=min_version,
                     min_revision=min_revision,
@@ -249,7 +262,9 @@ class Dataset:
         lower: ArrayLike,
         upper: ArrayLike,
         *,
+        filter: Filter | None = None,
         attributes: str | Sequence[str] = (),
+        case_id: str | None = None,
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -260,7 +275,9 @@ class Dataset:
                 lambda: self.iterate_box_pages(
                     lower,
                     upper,
+                    filter=filter,
                     attributes=attributes,
+                    case_id=case_id,
                     version=version,
                     min_version=min_version,
                     min_revision=min_revision,
@@ -275,7 +292,9 @@ class Dataset:
         *,
         squared_radius: float | None = None,
         page_size: int = _DEFAULT_PAGE_SIZE,
+        filter: Filter | None = None,
         attributes: str | Sequence[str] = (),
+        case_id: str | None = None,
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -285,7 +304,7 @@ class Dataset:
             radius, squared_radius
         )
         return iterate_pages(
-            self._create_sender(attributes),
+            self._create_sender(filter, attributes, case_id),
             query,
             page_size,
             {"version": version, "min_version": min_version, "min_revision": min_revision},
@@ -297,7 +316,9 @@ class Dataset:
         upper: ArrayLike,
         *,
         page_size: int = _DEFAULT_PAGE_SIZE,
+        filter: Filter | None = None,
         attributes: str | Sequence[str] = (),
+        case_id: str | None = None,
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
@@ -309,24 +330,28 @@ class Dataset:
             "upper": self._encode_vector("upper", upper),
         }
         return iterate_pages(
-            self._create_sender(attributes),
+            self._create_sender(filter, attributes, case_id),
             query,
             page_size,
             {"version": version, "min_version": min_version, "min_revision": min_revision},
         )
 
-    def get_row(self, row_id: int) -> NDArray[np.float32]:
-        """Returns the stored vector of a row. The row need not be indexed yet."""
-        return np.array(self._fetch_row(row_id)["vector"], dtype=np.float32)
+    def get_row(self, row_id: int, *, filter: Filter | None = None) -> NDArray[np.float32]:
+        """Returns the stored vector of a row. The row need not be indexed yet, but must pass `filter`."""
+        return np.array(self._fetch_row(row_id, filter)["vector"], dtype=np.float32)
 
-    def get_attributes(self, row_id: int) -> dict[str, AttributeValue]:
+    def get_attributes(self, row_id: int, *, filter: Filter | None = None) -> dict[str, AttributeValue]:
         """Returns all attributes of a row, indexed or not. A date has the form YYYY-MM-DD."""
-        return dict(self._fetch_row(row_id).get("attributes", {}))
+        return dict(self._fetch_row(row_id, filter).get("attributes", {}))
 
-    def _fetch_row(self, row_id: int) -> JsonObject:
+    def _fetch_row(self, row_id: int, filter: Filter | None) -> JsonObject:
         snapshot = self._generations.get_snapshot()
-        generation = snapshot.get_generation(self.name)
-        query_string = "" if generation is None else f"?known_generation={generation}"
+        parameters = {
+            "known_generation": snapshot.get_generation(self.name),
+            "filter": None if filter is None else json.dumps(encode_filter(filter)),
+        }
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        query_string = f"?{query}" if query else ""
         reply = self._caller.execute_request(Request("GET", f"{self._path}/rows/{row_id:d}{query_string}"))
         self._generations.record_reply(self.name, reply["generation"], snapshot)
         return reply
@@ -344,11 +369,17 @@ class Dataset:
         coordinates: list[float] = self._convert_coordinates(name, values, 1).tolist()
         return coordinates
 
-    def _create_sender(self, attributes: str | Sequence[str]) -> QuerySender:
-        attribute_field = {"attributes": _list_names(attributes) or None}
+    def _create_sender(
+        self, filter: Filter | None, attributes: str | Sequence[str], case_id: str | None
+    ) -> QuerySender:
+        common_fields = {
+            "filter": encode_filter(filter),
+            "attributes": _list_names(attributes) or None,
+            "case_id": case_id,
+        }
         return lambda suffix, fields: self._revisions.fetch_answers(
             self.name,
-            fields | attribute_field,
+            fields | common_fields,
             partial(self._send_with_generation, partial(_create_json_request, self._path + suffix)),
         )
 

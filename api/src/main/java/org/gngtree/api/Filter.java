@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,6 +28,11 @@ public record Filter(@JsonValue JsonNode json) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST, "filter is invalid JSON: " + error.getOriginalMessage(), error);
         }
+    }
+
+    /** Like {@link #fromJson}, for an optional parameter. */
+    public static @Nullable Filter fromOptionalJson(@Nullable String text) {
+        return text == null ? null : fromJson(text);
     }
 
     /** Converts nested maps and collections of strings, integers, booleans and {@link LocalDate}s. */

@@ -11,8 +11,12 @@ public interface QueryApi {
     /** {@code POST /v1/datasets/{name}/query-batch}: returns {@code {"answers": [...]}}, all of one version. */
     List<Answer> runQueryBatch(String dataset, QueryBatchRequest request);
 
-    /** {@code GET /v1/datasets/{name}/rows/{id}[?known_generation=G]}: reads a stored row. Needs no coordinator. */
-    StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration);
+    /** {@code GET /v1/datasets/{name}/rows/{id}[?known_generation=G&filter=JSON]}: reads a stored row, which counts as absent unless it passes {@code filter}. Needs no coordinator. */
+    StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter);
+
+    default StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
+        return getRow(dataset, id, knownGeneration, null);
+    }
 
     default StoredRow getRow(String dataset, long id) {
         return getRow(dataset, id, null);

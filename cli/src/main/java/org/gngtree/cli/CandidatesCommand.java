@@ -90,7 +90,7 @@ final class CandidatesCommand implements Callable<Integer> {
                     : GroupBy.fromColumns(groupColumns);
             CandidatesRequest request = CandidatesRequest.createBuilder(vectors, groupBy)
                     .setK(k)
-                    .setFilter(filter == null ? null : Filter.fromJson(filter))
+                    .setFilter(Filter.fromOptionalJson(filter))
                     .setMaxDistance(maxDistance)
                     .setLimit(limit)
                     .setIncludeMatches(includesMatches)

@@ -10,6 +10,7 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.VerifyReport;
@@ -94,7 +95,7 @@ final class DemoCommand implements Callable<Integer> {
         console.printMessage(
                 "Comparing " + queries.size() + " kNN, radius and box queries with a full scan in this process");
         List<Answer> expectedAnswers = new ArrayList<>();
-        LocalQueries.scanRows(rows, queries, expectedAnswers::add);
+        LocalQueries.scanRows(rows, DatasetSchema.createUnnamed(rows.getDimension()), queries, expectedAnswers::add);
         long hitCount = 0;
         for (int index = 0; index < queries.size(); index++) {
             Answer expected = expectedAnswers.get(index);

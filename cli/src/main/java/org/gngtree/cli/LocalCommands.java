@@ -10,6 +10,7 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.ProgressRowSource;
+import org.gngtree.cli.query.FileRows;
 import org.gngtree.cli.query.LocalQueries;
 import org.gngtree.cli.query.QueryFile;
 import org.gngtree.core.gng.TreeParameters;
@@ -31,7 +32,10 @@ final class LocalCommands {
     private static final String THREADS_DESCRIPTION = "Default: one per processor.";
     private static final int MAX_THREAD_COUNT = 4096;
 
-    /** The vector columns of an index, as a JSON array, if its input had any. */
+    /** The {@link DatasetSchema} of an index. */
+    private static final String SCHEMA_FILE = "schema.json";
+
+    /** The vector columns of an index of release 0.4.0, as a JSON array, if its input had any. */
     private static final String COLUMN_NAMES_FILE = "column-names.json";
 
     private final Console console;
@@ -56,12 +60,12 @@ final class LocalCommands {
         long startNanos = System.nanoTime();
         VectorFiles rows = input.openFiles(files, console);
         LocalBuildResult result = LocalBuilder.build(
-                rows,
+                new FileRows(rows),
                 new TreeParameters(tree.seed, tree.leafSize),
                 outputDirectory,
                 resolveThreadCount(threadCount),
                 Runtime.getRuntime().maxMemory() / 2,
-                encodeColumnNames(rows.getSchema().vectorColumns()));
+                Map.of(SCHEMA_FILE, ApiJson.MAPPER.writeValueAsBytes(rows.getSchema())));
         if (!rows.getSchema().vectorColumns().isEmpty()) {
             console.printMessage("schema: " + rows.getSchema().formatDescription());
         }
@@ -76,11 +80,9 @@ final class LocalCommands {
                     Integer threadCount)
             throws IOException {
         try (LocalIndex index = LocalIndex.open(indexDirectory)) {
-            List<QueryFile.Line> queries = queryFile.readQueries(
-                    () -> new DatasetSchema(
-                            index.getDimension(), readColumnNames(indexDirectory), null, List.of(), false),
-                    console);
-            LocalQueries.searchIndex(index, queries, resolveThreadCount(threadCount), console::printJsonLine);
+            DatasetSchema schema = readSchema(indexDirectory, index.getDimension());
+            List<QueryFile.Line> queries = queryFile.readQueries(() -> schema, console);
+            LocalQueries.searchIndex(index, schema, queries, resolveThreadCount(threadCount), console::printJsonLine);
         }
     }
 
@@ -92,19 +94,24 @@ final class LocalCommands {
             @Mixin QueryFileOption queryFile)
             throws IOException {
         VectorFiles rows = input.openFiles(files, console);
+        List<QueryFile.Line> queries = queryFile.readQueries(rows::getSchema, console);
+        boolean needsColumns = queries.stream().anyMatch(line -> line.request().filter() != null);
         LocalQueries.scanRows(
-                new ProgressRowSource(rows, console, "scan"),
-                queryFile.readQueries(rows::getSchema, console),
+                new ProgressRowSource(needsColumns ? new FileRows(rows) : rows, console, "scan"),
+                rows.getSchema(),
+                queries,
                 console::printJsonLine);
     }
 
-    private static Map<String, byte[]> encodeColumnNames(List<String> names) {
-        return names.isEmpty() ? Map.of() : Map.of(COLUMN_NAMES_FILE, ApiJson.MAPPER.writeValueAsBytes(names));
-    }
-
-    private static List<String> readColumnNames(Path indexDirectory) {
-        Path file = indexDirectory.resolve(COLUMN_NAMES_FILE);
-        return Files.exists(file) ? List.of(ApiJson.MAPPER.readValue(file, String[].class)) : List.of();
+    private static DatasetSchema readSchema(Path indexDirectory, int dimension) {
+        Path schemaFile = indexDirectory.resolve(SCHEMA_FILE);
+        if (Files.exists(schemaFile)) {
+            return ApiJson.MAPPER.readValue(schemaFile, DatasetSchema.class);
+        }
+        Path namesFile = indexDirectory.resolve(COLUMN_NAMES_FILE);
+        List<String> names =
+                Files.exists(namesFile) ? List.of(ApiJson.MAPPER.readValue(namesFile, String[].class)) : List.of();
+        return new DatasetSchema(dimension, names, null, List.of(), false);
     }
 
     private static int resolveThreadCount(@Nullable Integer requestedCount) {

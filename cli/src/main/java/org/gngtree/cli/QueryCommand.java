@@ -62,6 +62,13 @@ abstract sealed class QueryCommand implements Callable<Integer> {
     @Nullable
     List<String> attributes;
 
+    @Option(
+            names = "--case-id",
+            paramLabel = "TEXT",
+            description = "The case to record in the audit log for queries that name none.")
+    @Nullable
+    String caseId;
+
     @Mixin
     ConnectionOptions connection;
 
@@ -80,15 +87,16 @@ abstract sealed class QueryCommand implements Callable<Integer> {
             queryFile.readQueries(() -> client.getDataset(dataset).getSchema(), console).stream()
                     .gather(Gatherers.mapConcurrent(
                             concurrency,
-                            line -> line.applyAction(request -> sendQuery(
-                                    client, applyVersionOptions(applyAttributes(applyMinRevision(request)))))))
+                            line -> line.applyAction(request ->
+                                    sendQuery(client, applyVersionOptions(applyDefaults(applyMinRevision(request)))))))
                     .forEachOrdered(console::printJsonLine);
         }
         return CommandLine.ExitCode.OK;
     }
 
-    private QueryRequest applyAttributes(QueryRequest request) {
-        return request.attributes() == null ? request.withAttributes(attributes) : request;
+    private QueryRequest applyDefaults(QueryRequest request) {
+        return request.withAttributes(request.attributes() == null ? attributes : request.attributes())
+                .withCaseId(request.caseId() == null ? caseId : request.caseId());
     }
 
     private QueryRequest applyMinRevision(QueryRequest request) {

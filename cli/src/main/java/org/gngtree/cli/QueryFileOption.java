@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.Filter;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.query.QueryFile;
 import org.gngtree.formats.VectorFormat;
@@ -30,11 +31,26 @@ final class QueryFileOption {
     @Nullable
     Integer k;
 
+    @Option(
+            names = "--filter",
+            paramLabel = "JSON",
+            description = "The conditions that a hit must meet. The queries must have no filter of their own.")
+    @Nullable
+    String filterText;
+
     @Mixin
     ProbeFileOptions probeOptions;
 
     /** {@code schemaSupplier} returns the schema of the searched rows, and is called only if the file needs it. */
     List<QueryFile.Line> readQueries(Supplier<DatasetSchema> schemaSupplier, Console console) throws IOException {
+        Filter filter = Filter.fromOptionalJson(filterText);
+        List<QueryFile.Line> lines = readLines(schemaSupplier, console);
+        return filter == null
+                ? lines
+                : lines.stream().map(line -> line.withFilter(filter)).toList();
+    }
+
+    private List<QueryFile.Line> readLines(Supplier<DatasetSchema> schemaSupplier, Console console) throws IOException {
         Optional<VectorFormat> format = VectorFormat.findFormat(file.toString());
         if (k != null) {
             return QueryFile.createKnnQueries(file, probeOptions.readVectors(file, schemaSupplier, console), k);

@@ -29,7 +29,7 @@ class LocalDurabilityTest {
 
         assertThat(syncedPaths).contains(directory).endsWith(parent);
         assertThat(DurableFiles.listDirectory(index))
-                .contains(index.resolve("column-names.json"))
+                .contains(index.resolve("schema.json"))
                 .allSatisfy(file -> assertThat(syncedPaths)
                         .anyMatch(path -> !path.startsWith(index)
                                 && path.toString().endsWith(file.getFileName().toString())));

@@ -51,8 +51,11 @@ record ApiCall(
     }
 
     /** Appends the query parameter {@code name}, unless {@code value} is null. */
-    ApiCall withParameter(String name, @Nullable Long value) {
-        String suffix = value == null ? "" : (path.contains("?") ? "&" : "?") + name + "=" + value;
+    ApiCall withParameter(String name, @Nullable Object value) {
+        String suffix = value == null
+                ? ""
+                : (path.contains("?") ? "&" : "?") + name + "="
+                        + URLEncoder.encode(value.toString(), StandardCharsets.UTF_8);
         return new ApiCall(method, path + suffix, body, idempotencyKey, requestId, longRunning);
     }
 

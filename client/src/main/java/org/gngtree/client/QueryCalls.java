@@ -2,6 +2,7 @@ package org.gngtree.client;
 
 import java.util.List;
 import org.gngtree.api.Answer;
+import org.gngtree.api.Filter;
 import org.gngtree.api.QueryApi;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -27,10 +28,13 @@ public sealed interface QueryCalls extends QueryApi permits GngTreeClient {
     }
 
     @Override
-    default StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
+    default StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
         return getConnection()
                 .getDatasetCaller()
-                .fetchRow(dataset, ApiCall.createForDataset("GET", dataset, "/rows/" + id), knownGeneration);
+                .fetchRow(
+                        dataset,
+                        ApiCall.createForDataset("GET", dataset, "/rows/" + id).withParameter("filter", filter),
+                        knownGeneration);
     }
 
     @Override

@@ -1,17 +1,30 @@
 package org.gngtree.cli.query;
 
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.Filter;
 import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.cluster.query.FilterParser;
 import org.gngtree.cluster.query.QueryParser;
+import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.attributes.FilterTable;
+import org.gngtree.core.attributes.PayloadDecoder;
+import org.gngtree.core.attributes.RowFilter;
+import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.local.LocalIndex;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the queries of a file in this process, with the validation and the limits of a cluster. */
 public final class LocalQueries {
@@ -25,41 +38,80 @@ public final class LocalQueries {
 
     /** Searches for one query at a time. */
     public static void searchIndex(
-            LocalIndex index, List<QueryFile.Line> lines, int threadCount, Consumer<Answer> answers)
+            LocalIndex index,
+            DatasetSchema schema,
+            List<QueryFile.Line> lines,
+            int threadCount,
+            Consumer<Answer> answers)
             throws IOException {
         List<Query> queries = translateQueries(lines, index.getDimension());
+        List<RowFilter> filters = parseFilters(lines, schema, index::checkFilter);
         for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
             long startNanos = System.nanoTime();
-            Hits hits = index.search(queries.get(queryIndex), threadCount);
+            Hits hits = index.search(queries.get(queryIndex), filters.get(queryIndex), threadCount);
             answers.accept(createAnswer(lines.get(queryIndex), hits, System.nanoTime() - startNanos));
         }
     }
 
     /** Evaluates all queries in one pass over the rows. An answer's elapsed time is that of its own arithmetic. */
-    public static void scanRows(RowSource rows, List<QueryFile.Line> lines, Consumer<Answer> answers)
+    public static void scanRows(
+            RowSource rows, DatasetSchema schema, List<QueryFile.Line> lines, Consumer<Answer> answers)
             throws IOException {
         List<FullScan> scans = translateQueries(lines, rows.getDimension()).stream()
                 .map(FullScan::new)
                 .toList();
+        List<RowFilter> filters = parseFilters(lines, schema, _ -> {});
         long[] elapsedNanos = new long[scans.size()];
-        rows.readBlocks(
-                SCAN_BLOCK_BYTES / (rows.getDimension() * Float.BYTES),
-                block -> IntStream.range(0, scans.size()).parallel().forEach(queryIndex -> {
-                    long startNanos = System.nanoTime();
-                    scans.get(queryIndex).addRows(block);
-                    elapsedNanos[queryIndex] += System.nanoTime() - startNanos;
-                }));
+        rows.readBlocks(SCAN_BLOCK_BYTES / (rows.getDimension() * Float.BYTES), block -> {
+            Map<RowFilter, BitSet> selectedRows = selectRows(filters, rows.listColumns(), block);
+            IntStream.range(0, scans.size()).parallel().forEach(queryIndex -> {
+                long startNanos = System.nanoTime();
+                scans.get(queryIndex)
+                        .addRows(block, Objects.requireNonNull(selectedRows.get(filters.get(queryIndex)))::get);
+                elapsedNanos[queryIndex] += System.nanoTime() - startNanos;
+            });
+        });
         for (int queryIndex = 0; queryIndex < scans.size(); queryIndex++) {
             answers.accept(
                     createAnswer(lines.get(queryIndex), scans.get(queryIndex).getHits(), elapsedNanos[queryIndex]));
         }
     }
 
+    private static Map<RowFilter, BitSet> selectRows(
+            List<RowFilter> filters, List<ColumnSelector> columns, RowBlock block) throws IOException {
+        FilterTable table = FilterTable.fromColumns(
+                PayloadDecoder.decodeColumns(
+                        columns, block, IntStream.range(0, block.getRowCount()).toArray()),
+                block.getRowCount());
+        Map<RowFilter, BitSet> selectedRows = new HashMap<>();
+        for (RowFilter filter : filters) {
+            if (!selectedRows.containsKey(filter)) {
+                selectedRows.put(filter, filter.selectRows(table));
+            }
+        }
+        return selectedRows;
+    }
+
+    /** Lines with equal filters share one instance. */
+    private static List<RowFilter> parseFilters(
+            List<QueryFile.Line> lines, DatasetSchema schema, Consumer<RowFilter> checker) {
+        Map<@Nullable Filter, RowFilter> parsed = new HashMap<>();
+        return lines.stream()
+                .map(line -> line.applyAction(request -> {
+                    RowFilter filter =
+                            parsed.computeIfAbsent(request.filter(), json -> FilterParser.parseFilter(json, schema));
+                    checker.accept(filter);
+                    return filter;
+                }))
+                .toList();
+    }
+
     private static List<Query> translateQueries(List<QueryFile.Line> lines, int dimension) {
         return lines.stream()
                 .map(line -> line.applyAction(request -> {
                     if (request.attributes() != null) {
-                        throw new IllegalArgumentException("'attributes' needs a cluster; local commands store none");
+                        throw new IllegalArgumentException(
+                                "'attributes' needs a cluster; local answers have only ids and distances");
                     }
                     Query query = QueryParser.parseQuery(request);
                     query.checkDimension(dimension);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.Filter;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.server.config.JsonErrors;
@@ -32,6 +33,14 @@ public final class QueryFile {
 
     /** A query and its origin, such as {@code queries.jsonl line 3}. */
     public record Line(String location, QueryRequest request) {
+        /** Returns this query with {@code filter}, or fails if it has one, which would be ignored. */
+        public Line withFilter(Filter filter) {
+            if (request.filter() != null) {
+                throw new CommandFailure(location + ": the query has a 'filter', so --filter cannot apply");
+            }
+            return new Line(location, request.withFilter(filter));
+        }
+
         /** Applies {@code action} to the query, and names this line if the query is refused or fails. */
         public <T> T applyAction(Function<QueryRequest, T> action) {
             try {

@@ -113,7 +113,8 @@ public final class ChunkColumnService {
 
     private <Q, R> R callReplica(String blobName, RpcMethod<Q, R> method, Q request) {
         List<String> replicas = new ArrayList<>(node.peers()
-                .orderByHealth(node.getCatalog().requireBlob(blobName).replicas()));
+                .orderByHealth(node.catalogClient()
+                        .lookUp(catalog -> catalog.requireBlob(blobName).replicas())));
         if (replicas.remove(node.getName())) {
             replicas.addFirst(node.getName());
         }

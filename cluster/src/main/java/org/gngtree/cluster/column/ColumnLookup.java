@@ -24,6 +24,7 @@ import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.jspecify.annotations.Nullable;
 
@@ -70,17 +71,33 @@ public final class ColumnLookup {
     /** Returns the values of the existing row {@code id} of {@code chunk}, by name. {@code attributes} must not be empty. */
     public Map<String, @Nullable Object> fetchRow(
             Catalog catalog, Chunk chunk, long id, List<AttributeDefinition> attributes) {
+        ColumnReader.Piece piece = fetchValues(
+                catalog,
+                chunk,
+                id,
+                attributes.stream().map(DatasetColumns::toSelector).toList());
+        Map<String, @Nullable Object> values = new LinkedHashMap<>();
+        attributes.forEach(attribute -> values.put(attribute.name(), piece.getValue(values.size(), id)));
+        return values;
+    }
+
+    /** Returns whether the existing row {@code id} of {@code chunk} passes {@code filter}. */
+    public boolean testRow(Catalog catalog, Chunk chunk, long id, RowFilter filter) {
+        List<ColumnSelector> columns = filter.listColumns();
+        if (columns.isEmpty()) {
+            return filter.isUnconditional();
+        }
+        ColumnReader.Piece piece = fetchValues(catalog, chunk, id, columns);
+        return filter.acceptsRow(column -> piece.getValue(columns.indexOf(column), id));
+    }
+
+    private ColumnReader.Piece fetchValues(Catalog catalog, Chunk chunk, long id, List<ColumnSelector> columns) {
         ColumnReader.Sources sources = new ColumnReader.Sources(
                 _ -> List.of(new ChunkLocator.IdRange(chunk, 0, 1)),
                 name -> catalog.requireBlob(name).replicas());
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS);
                 Deadline deadline = Deadline.start(node.scheduler(), null)) {
-            ColumnReader.Piece piece = new ColumnReader(node, hedgePolicy, sources, memory)
-                    .fetchPiece(
-                            attributes.stream().map(DatasetColumns::toSelector).toList(), new long[] {id}, deadline);
-            Map<String, @Nullable Object> values = new LinkedHashMap<>();
-            attributes.forEach(attribute -> values.put(attribute.name(), piece.getValue(values.size(), id)));
-            return values;
+            return new ColumnReader(node, hedgePolicy, sources, memory).fetchPiece(columns, new long[] {id}, deadline);
         }
     }
 

@@ -2,6 +2,7 @@ package org.gngtree.cluster.node;
 
 import java.util.List;
 import org.gngtree.api.Answer;
+import org.gngtree.api.Filter;
 import org.gngtree.api.QueryApi;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -28,8 +29,8 @@ final class NodeQueryApi implements QueryApi {
     }
 
     @Override
-    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
-        return queries.getRow(dataset, id, knownGeneration);
+    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
+        return queries.getRow(dataset, id, knownGeneration, filter);
     }
 
     @Override

@@ -48,6 +48,32 @@ public final class FilterParser {
         return parsed.isUnconditional() ? RowFilter.All.ROWS : parsed;
     }
 
+    /**
+     * Throws only if {@code filter} names a column that {@code schema} lacks. Unlike the other errors, that one can be due to a catalog replica
+     * that is out of date, so this belongs in the lookup that a node repeats on the latest catalog.
+     */
+    public static void checkColumns(@Nullable Filter filter, DatasetSchema schema) {
+        if (filter != null) {
+            new FilterParser(schema).checkNames(filter.json(), "filter", 0);
+        }
+    }
+
+    private void checkNames(JsonNode json, String path, int depth) {
+        for (Map.Entry<String, JsonNode> field : json.properties()) {
+            if (!isDisjunction(field.getKey())) {
+                findColumn(field.getKey(), path);
+            } else if (field.getValue().isArray() && depth < MAX_DEPTH) {
+                for (int index = 0; index < field.getValue().size(); index++) {
+                    checkNames(field.getValue().get(index), path + ".or[" + index + "]", depth + 1);
+                }
+            }
+        }
+    }
+
+    private static boolean isDisjunction(String name) {
+        return DatasetSchema.normalizeName(name).equals("or");
+    }
+
     private RowFilter parseConditions(JsonNode json, String path, int depth) {
         if (!json.isObject()) {
             throw createUnexpected(path, json, "an object such as {\"finger\": {\"eq\": 1}}");
@@ -55,7 +81,7 @@ public final class FilterParser {
         List<RowFilter> operands = new ArrayList<>();
         for (Map.Entry<String, JsonNode> field : json.properties()) {
             String fieldPath = path + "." + shortenText(field.getKey());
-            if (DatasetSchema.normalizeName(field.getKey()).equals("or")) {
+            if (isDisjunction(field.getKey())) {
                 operands.add(parseAlternatives(field.getValue(), fieldPath, depth + 1));
                 continue;
             }

@@ -25,9 +25,7 @@ public final class QueryParser {
         if (request.minRevision() != null) {
             Arguments.checkRange("min_revision", request.minRevision(), 0, Long.MAX_VALUE);
         }
-        if (request.filter() != null) {
-            throw new ApiException(ErrorCode.INVALID_REQUEST, "queries take no filter yet");
-        }
+
         long afterId = Objects.requireNonNullElse(request.afterId(), -1L);
         int limit = Objects.requireNonNullElse(request.limit(), Query.MAX_HIT_COUNT + 1);
         if (request.limit() != null) {

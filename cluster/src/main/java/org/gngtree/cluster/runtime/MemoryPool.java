@@ -69,6 +69,9 @@ public enum MemoryPool {
     /** The part of {@link #BUILD_CACHE} that resident rows may take, which leaves room for tree node ids and samples. */
     public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
 
+    /** The cached masks of filters, which lie outside {@link #TOTAL_FRACTION}. It holds about eight for every resident shard. */
+    public static final double FILTER_MASK_FRACTION = 1.0 / 128;
+
     /** Partially received messages, per traffic class. */
     public static final double RECEIVE_FRACTION = 1.0 / 16;
 

@@ -1,7 +1,10 @@
 package org.gngtree.core.attributes;
 
 import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -52,7 +55,7 @@ public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.An
         return rows;
     }
 
-    /** Tests one row. {@code valueFinder} returns its value in a column as {@link AttributeColumn#getValue} does. */
+    /** Tests one row. {@code valueFinder} returns its value in a column in a form that {@link ColumnBuilder#addValue} accepts. */
     default boolean acceptsRow(Function<ColumnSelector, @Nullable Object> valueFinder) {
         return switch (this) {
             case Condition condition -> condition.acceptsValue(valueFinder.apply(condition.getColumn()));
@@ -64,6 +67,15 @@ public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.An
     /** Returns the form for messages, which is empty for {@link All#ROWS}. Equal filters have equal bytes. */
     default byte[] toBytes() {
         return FilterCodec.encodeFilter(this);
+    }
+
+    /** Returns the hexadecimal SHA-256 of {@link #toBytes}. */
+    default String computeDigest() {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(toBytes()));
+        } catch (NoSuchAlgorithmException error) {
+            throw new AssertionError(error);
+        }
     }
 
     static RowFilter fromBytes(byte[] bytes) {

@@ -2,6 +2,7 @@ package org.gngtree.core.data;
 
 import java.io.IOException;
 import java.util.List;
+import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.attributes.PayloadEncoder;
 
@@ -24,6 +25,11 @@ public interface RowSource {
     /** Returns the columns of the rows' payloads; see {@link PayloadEncoder}. By default, rows have none. */
     default List<ColumnSelector> listColumns() {
         return List.of();
+    }
+
+    /** Returns the approximate size of a row's labels and attributes, as {@link AttributeColumn#countBytes} counts them. */
+    default long estimateColumnBytesPerRow() throws IOException {
+        return 0;
     }
 
     /** Passes all rows in id order, in new blocks of at most {@code maxBlockRowCount} rows that the consumer owns. */

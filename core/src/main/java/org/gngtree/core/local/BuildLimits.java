@@ -22,9 +22,16 @@ record BuildLimits(
     /** A row's id, tree node id and index. */
     private static final int ROW_OVERHEAD_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
+    /** {@code columnBytes} is the size of a row's labels and attributes. */
     static BuildLimits compute(
-            long rowCount, int dimension, TreeParameters parameters, int threadCount, long memoryBytes) {
-        long rowBytes = (long) dimension * Float.BYTES + ROW_OVERHEAD_BYTES;
+            long rowCount,
+            int dimension,
+            long columnBytes,
+            TreeParameters parameters,
+            int threadCount,
+            long memoryBytes) {
+        long rowBytes =
+                (long) dimension * Float.BYTES + ROW_OVERHEAD_BYTES + (columnBytes == 0 ? 0 : Long.BYTES + columnBytes);
         long quarterRowCount = Math.max(1, memoryBytes / 4 / rowBytes);
         long balancedRowCount = Math.max(MIN_SHARD_BYTES / rowBytes, rowCount / threadCount / TASKS_PER_THREAD);
         long taskRowCount = Math.clamp(quarterRowCount / threadCount / 2, 1, balancedRowCount);

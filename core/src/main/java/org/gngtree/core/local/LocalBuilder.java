@@ -73,7 +73,13 @@ public final class LocalBuilder {
             throw new IllegalArgumentException("thread count must be at least 1, got " + threadCount);
         }
         long rowCount = source.getRowCount();
-        BuildLimits limits = BuildLimits.compute(rowCount, source.getDimension(), parameters, threadCount, memoryBytes);
+        BuildLimits limits = BuildLimits.compute(
+                rowCount,
+                source.getDimension(),
+                source.estimateColumnBytesPerRow(),
+                parameters,
+                threadCount,
+                memoryBytes);
         try (StagingDirectory staging = new StagingDirectory(outputDirectory);
                 TaskPool syncPool = new TaskPool(Executors.newFixedThreadPool(threadCount));
                 TaskPool pool = new TaskPool(Executors.newFixedThreadPool(threadCount))) {

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.ShardRouter;
@@ -76,27 +77,40 @@ public final class LocalIndex implements Closeable {
         return manifest;
     }
 
+    /** Throws {@link IllegalArgumentException} if {@code filter} has a condition, and the index files have no attributes. */
+    public void checkFilter(RowFilter filter) {
+        if (!filter.isUnconditional() && !shards.hasColumns()) {
+            throw new IllegalArgumentException(
+                    "the index has the format of releases before 0.5.0, which cannot be filtered; build it again");
+        }
+    }
+
     public int getDimension() {
         return manifest.getUpperTree().getDimension();
     }
 
-    /** Returns the exact answer. With several threads or non-resident index files, a kNN query first takes a bound from its nearest shard. */
     public Hits search(Query query, int threadCount) throws IOException {
+        return search(query, RowFilter.All.ROWS, threadCount);
+    }
+
+    /** Returns the exact answer over the rows that pass {@code filter}. With several threads or non-resident index files, a kNN query first takes a bound from its nearest shard. */
+    public Hits search(Query query, RowFilter filter, int threadCount) throws IOException {
         query.checkDimension(getDimension());
+        checkFilter(filter);
         int shardCount = manifest.getPlan().getShardCount();
         if (shardCount <= 1 || (threadCount <= 1 && shards.areAllResident())) {
             BitSet allShards = new BitSet();
             allShards.set(0, shardCount);
-            return shards.searchShards(allShards, query, Double.POSITIVE_INFINITY);
+            return shards.searchShards(allShards, query, filter, Double.POSITIVE_INFINITY);
         }
         BitSet seedShards = router.selectSeedShards(query);
-        Hits seedHits = shards.searchShards(seedShards, query, Double.POSITIVE_INFINITY);
+        Hits seedHits = shards.searchShards(seedShards, query, filter, Double.POSITIVE_INFINITY);
         double bound = seedHits.getBound(query);
         BitSet remainingShards = router.selectShards(query, bound);
         remainingShards.andNot(seedShards);
         int[] remaining = remainingShards.stream().toArray();
         List<Hits> parts = new ArrayList<>(List.of(seedHits));
-        parts.addAll(searchInParallel(remaining, query, bound, chooseTaskCount(remaining, query, threadCount)));
+        parts.addAll(searchInParallel(remaining, query, filter, bound, chooseTaskCount(remaining, query, threadCount)));
         return Hits.merge(query, parts);
     }
 
@@ -111,7 +125,7 @@ public final class LocalIndex implements Closeable {
         return Math.min(shardIndexes.length, Math.clamp(affordableTaskCount, 1, Math.max(1, threadCount)));
     }
 
-    private List<Hits> searchInParallel(int[] shardIndexes, Query query, double bound, int taskCount)
+    private List<Hits> searchInParallel(int[] shardIndexes, Query query, RowFilter filter, double bound, int taskCount)
             throws IOException {
         List<BitSet> groups = new ArrayList<>();
         for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
@@ -122,7 +136,7 @@ public final class LocalIndex implements Closeable {
             groups.add(group);
         }
         try (TaskPool pool = new TaskPool(Executors.newVirtualThreadPerTaskExecutor())) {
-            return pool.mapAll(groups, group -> shards.searchShards(group, query, bound));
+            return pool.mapAll(groups, group -> shards.searchShards(group, query, filter, bound));
         }
     }
 

@@ -14,14 +14,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.cells.CellFile;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.frames.ShardAttributes;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.RowMask;
 import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.search.RowStore;
 import org.gngtree.core.search.ScopedQuery;
@@ -40,6 +44,9 @@ final class LocalShards implements Closeable {
     private final ShardRouter router;
     private final List<RowFile> rowFiles = new ArrayList<>();
     private final Map<Integer, CellFile> cellFiles = new HashMap<>();
+
+    /** The mask of the last filter on each shard. */
+    private final Map<Integer, FilterMask> latestMasks = new ConcurrentHashMap<>();
 
     /** The indexes of the first shards. */
     private final List<ShardIndex> residentIndexes = new ArrayList<>();
@@ -106,17 +113,21 @@ final class LocalShards implements Closeable {
         });
     }
 
+    boolean hasColumns() {
+        return rowFiles.isEmpty() || manifest.getSummary(0).getFormat().hasColumns();
+    }
+
     boolean areAllResident() {
         return residentIndexes.size() == rowFiles.size();
     }
 
     /** Searches the resident ones of {@code shards} together, and then the others in turn, as far as the bound leaves them. */
-    Hits searchShards(BitSet shards, Query query, double bound) throws IOException {
+    Hits searchShards(BitSet shards, Query query, RowFilter filter, double bound) throws IOException {
         SortedMap<Integer, ShardIndex> resident = new TreeMap<>();
         shards.stream()
                 .filter(shard -> shard < residentIndexes.size())
                 .forEach(shard -> resident.put(shard, residentIndexes.get(shard)));
-        Hits hits = searchIndexes(resident, query, bound);
+        Hits hits = searchIndexes(resident, query, filter, bound);
         BitSet remaining = (BitSet) shards.clone();
         resident.keySet().forEach(remaining::clear);
         for (int shard = remaining.nextSetBit(0); shard >= 0; shard = remaining.nextSetBit(shard + 1)) {
@@ -127,7 +138,8 @@ final class LocalShards implements Closeable {
                         query,
                         List.of(
                                 hits,
-                                searchIndexes(new TreeMap<>(Map.of(shard, readIndex(shard))), query, previousBound)));
+                                searchIndexes(
+                                        new TreeMap<>(Map.of(shard, readIndex(shard))), query, filter, previousBound)));
             } finally {
                 readPermits.release();
             }
@@ -138,15 +150,17 @@ final class LocalShards implements Closeable {
         return hits;
     }
 
-    private Hits searchIndexes(SortedMap<Integer, ShardIndex> indexes, Query query, double bound) throws IOException {
+    private Hits searchIndexes(SortedMap<Integer, ShardIndex> indexes, Query query, RowFilter filter, double bound)
+            throws IOException {
         BitSet shards = new BitSet();
         IdentityHashMap<ShardIndex, Integer> shardsByIndex = new IdentityHashMap<>();
         indexes.forEach((shard, index) -> {
             shards.set(shard);
             shardsByIndex.put(index, shard);
         });
-        ScopedQuery task =
-                ScopedQuery.create(List.copyOf(indexes.values()), query, bound).withRouter(router, shards);
+        ScopedQuery task = ScopedQuery.create(List.copyOf(indexes.values()), query, bound)
+                .withRouter(router, shards)
+                .withRowMasks(loadMasks(indexes, filter));
         try {
             return Objects.requireNonNull(SharedScan.run(List.of(task), new FileStore(shardsByIndex))
                     .getFirst()
@@ -154,6 +168,26 @@ final class LocalShards implements Closeable {
         } catch (UncheckedIOException exception) {
             throw exception.getCause();
         }
+    }
+
+    private Map<ShardIndex, RowMask> loadMasks(Map<Integer, ShardIndex> indexes, RowFilter filter) throws IOException {
+        if (filter.isUnconditional()) {
+            return Map.of();
+        }
+        Map<ShardIndex, RowMask> masks = new HashMap<>();
+        for (Map.Entry<Integer, ShardIndex> entry : indexes.entrySet()) {
+            ShardIndex index = entry.getValue();
+            FilterMask latest = latestMasks.get(entry.getKey());
+            if (latest == null || !latest.filter.equals(filter)) {
+                BitSet rows = LocalShard.readFile(
+                        LocalIndex.getIndexPath(directory, entry.getKey()),
+                        file -> filter.selectRows(new ShardAttributes(index, name -> index.readColumn(name, file))));
+                latest = new FilterMask(filter, new RowMask(rows, index.getRowCount()));
+                latestMasks.put(entry.getKey(), latest);
+            }
+            masks.put(index, latest.mask);
+        }
+        return masks;
     }
 
     private ShardIndex readIndex(int shard) throws IOException {
@@ -172,6 +206,8 @@ final class LocalShards implements Closeable {
             file.close();
         }
     }
+
+    private record FilterMask(RowFilter filter, RowMask mask) {}
 
     private final class FileStore implements RowStore {
         private final IdentityHashMap<ShardIndex, Integer> shardsByIndex;

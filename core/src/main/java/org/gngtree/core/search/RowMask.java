@@ -18,6 +18,24 @@ public final class RowMask {
         this.shardRowCount = shardRowCount;
     }
 
+    private RowMask(long[] words, int shardRowCount) {
+        this.words = words;
+        this.shardRowCount = shardRowCount;
+    }
+
+    /** Returns the rows that this mask and {@code other}, of the same shard, both have. */
+    public RowMask intersectWith(RowMask other) {
+        long[] common = words.clone();
+        for (int index = 0; index < common.length; index++) {
+            common[index] &= other.words[index];
+        }
+        return new RowMask(common, shardRowCount);
+    }
+
+    public long getMemoryBytes() {
+        return (long) words.length * Long.BYTES;
+    }
+
     int getShardRowCount() {
         return shardRowCount;
     }

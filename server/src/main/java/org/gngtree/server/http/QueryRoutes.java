@@ -2,6 +2,7 @@ package org.gngtree.server.http;
 
 import java.util.List;
 import java.util.Map;
+import org.gngtree.api.Filter;
 import org.gngtree.api.QueryApi;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -27,11 +28,12 @@ final class QueryRoutes {
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(
-                                "GET /v1/datasets/{name}/rows/{id}?known_generation",
+                                "GET /v1/datasets/{name}/rows/{id}?known_generation&filter",
                                 request -> api.getRow(
                                         request.getString("name"),
                                         request.getLong("id"),
-                                        request.getOptionalLong("known_generation")))
+                                        request.getOptionalLong("known_generation"),
+                                        Filter.fromOptionalJson(request.getOptionalString("filter"))))
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(

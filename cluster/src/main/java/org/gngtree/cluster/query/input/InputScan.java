@@ -1,9 +1,11 @@
 package org.gngtree.cluster.query.input;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Snapshot;
+import org.gngtree.cluster.column.ChunkColumnService;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.CancellableOperations;
 import org.gngtree.cluster.membership.NodeContext;
@@ -13,6 +15,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -41,9 +44,11 @@ public final class InputScan {
 
     /** Returns the hits of each query. Ends early if the client of the calling thread's request disconnects. */
     public static List<Hits> scanInput(
-            NodeContext node, Snapshot snapshot, List<Query> requested, RequestMemory memory) {
+            NodeContext node, Snapshot snapshot, List<Query> requested, RowFilter filter, RequestMemory memory) {
         return CancellableOperations.runOperation(
-                node, CANCEL, operation -> new ScanPasses(node, snapshot, requested, memory, operation).scanInput());
+                node,
+                CANCEL,
+                operation -> new ScanPasses(node, snapshot, requested, filter, memory, operation).scanInput());
     }
 
     private static Reply scanChunks(
@@ -53,12 +58,13 @@ public final class InputScan {
             Request request,
             RequestMemory memory,
             Runnable checkActive) {
-        memory.addBytes(2 * sumSizes(request.queries()));
+        memory.addBytes(2 * (sumSizes(request.queries()) + request.filter().length));
         List<Query> queries = request.queries().stream().map(Query::fromBytes).toList();
+        RowFilter filter = RowFilter.fromBytes(request.filter());
         List<HitAccumulator> accumulators =
                 queries.stream().map(query -> new HitAccumulator(query, memory)).toList();
         node.tasks().mapParallel(request.chunks(), node.scheduler().getCoreCount(), chunk -> {
-            List<Hits> hits = scanChunk(node, store, edits, chunk, queries, memory, checkActive);
+            List<Hits> hits = scanChunk(node, store, edits, chunk, queries, filter, memory, checkActive);
             addHits(accumulators, hits);
             return true;
         });
@@ -83,9 +89,11 @@ public final class InputScan {
             EditCache edits,
             Chunk chunk,
             List<Query> queries,
+            RowFilter filter,
             RequestMemory memory,
             Runnable checkActive) {
         checkActive.run();
+        LongPredicate passesFilter = new ChunkColumnService(node).selectIds(chunk, filter);
         long[] deletedIds = edits.listDeletedIds(chunk);
         int dimension = queries.getFirst().getDimension();
         long scanBytes = queries.stream()
@@ -100,7 +108,7 @@ public final class InputScan {
                         reader.forEachBlock(0, chunk.countLiveRows(), rows -> {
                             checkActive.run();
                             checkNotAbandoned.run();
-                            scans.forEach(scan -> scan.addRows(rows));
+                            scans.forEach(scan -> scan.addRows(rows, row -> passesFilter.test(rows.getId(row))));
                         });
                         return scans.stream().map(FullScan::getHits).toList();
                     }));
@@ -119,7 +127,7 @@ public final class InputScan {
         }
     }
 
-    record Request(long operationId, List<Chunk> chunks, List<byte[]> queries, long maxRangeHitCount) {}
+    record Request(long operationId, List<Chunk> chunks, List<byte[]> queries, byte[] filter, long maxRangeHitCount) {}
 
     /** Holds either the hits of each query, or the chunks of a request whose {@code maxRangeHitCount} was exceeded. */
     record Reply(List<byte[]> hits, long hitCount, List<Chunk> deferredChunks) {}

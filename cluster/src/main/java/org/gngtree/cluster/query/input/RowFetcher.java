@@ -4,6 +4,7 @@ import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Filter;
 import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
@@ -12,6 +13,7 @@ import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.ColumnLookup;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
+import org.gngtree.cluster.query.FilterParser;
 import org.gngtree.cluster.rows.ChunkCopies;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
@@ -19,6 +21,7 @@ import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.shard.ChunkFile;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +44,13 @@ public final class RowFetcher {
         node.rpc().registerHandler(READ_ROW, request -> readRow(node, store, request));
     }
 
-    public StoredRow fetchRow(String dataset, long id, @Nullable Long knownGeneration) {
-        RowLocation location =
-                catalogReader.lookUp(dataset, knownGeneration, catalog -> locateRow(catalog, dataset, id));
+    public StoredRow fetchRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
+        RowLocation location = catalogReader.lookUp(dataset, knownGeneration, catalog -> {
+            FilterParser.checkColumns(filter, catalog.requireDataset(dataset).getSchema());
+            return locateRow(catalog, dataset, id);
+        });
+        RowFilter rowFilter = FilterParser.parseFilter(
+                filter, location.catalog().requireDataset(dataset).getSchema());
         Scatter<RowRequest, StoredRow> scatter = new Scatter<>(
                 node.scheduler(),
                 WorkerLatencies.BASE_HEDGE,
@@ -52,6 +59,10 @@ public final class RowFetcher {
         StoredRow row = scatter.collectReplies(List.of(location.request())).getFirst();
         if (row.vector().length == 0) {
             throw createNotFound(dataset, id);
+        }
+        if (!columns.testRow(location.catalog(), location.request().chunk(), id, rowFilter)) {
+            throw new ApiException(
+                    ErrorCode.NOT_FOUND, "dataset '" + dataset + "' has no row " + id + " that passes the filter");
         }
         List<AttributeDefinition> attributes =
                 location.catalog().requireDataset(dataset).getSchema().attributeColumns();

@@ -22,6 +22,7 @@ import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.storage.Placement;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 
@@ -39,6 +40,7 @@ final class ScanPasses {
 
     private final NodeContext node;
     private final Snapshot snapshot;
+    private final byte[] encodedFilter;
     private final RequestMemory memory;
     private final CancellableOperations.Operation operation;
     private final int hitShare;
@@ -50,10 +52,12 @@ final class ScanPasses {
             NodeContext node,
             Snapshot snapshot,
             List<Query> requested,
+            RowFilter filter,
             RequestMemory memory,
             CancellableOperations.Operation operation) {
         this.node = node;
         this.snapshot = snapshot;
+        this.encodedFilter = filter.toBytes();
         this.memory = memory;
         this.operation = operation;
         hitShare = Query.MAX_HIT_COUNT / requested.size();
@@ -116,8 +120,8 @@ final class ScanPasses {
         Scatter<Chunk, Reply> scatter = new Scatter<>(
                 (worker, group) -> {
                     node.rpc().awaitSendQueues(InputScan.SCAN.purpose());
-                    Request request = new Request(
-                            operation.getId(), group, encodedQueries, (long) (hitsPerRow * countRows(group)));
+                    Request request = new Request(operation.getId(), group, encodedQueries, encodedFilter, (long)
+                            (hitsPerRow * countRows(group)));
                     return operation
                             .startCall(worker, () -> node.peers().startCall(worker, InputScan.SCAN, request))
                             .thenApply(reply -> {

@@ -14,6 +14,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
+import org.gngtree.api.Filter;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
@@ -98,8 +99,8 @@ public final class QueryService {
     }
 
     /** Reads a row from a replica of its chunk. */
-    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
-        return new RowFetcher(node, catalogReader, columns).fetchRow(dataset, id, knownGeneration);
+    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
+        return new RowFetcher(node, catalogReader, columns).fetchRow(dataset, id, knownGeneration, filter);
     }
 
     /** Answers by scanning the input of the version. The timeout and the explanation apply only to the index. */
@@ -152,7 +153,8 @@ public final class QueryService {
         Snapshot snapshot = takeSnapshot(dataset, requests.getFirst());
         checkDimensions(snapshot, dataset, queries, "queries");
         List<AttributeDefinition> attributes = resolveAttributes(snapshot.catalog(), dataset, requests.getFirst());
-        List<Hits> hits = InputScan.scanInput(node, snapshot, queries, memory);
+        List<Hits> hits = InputScan.scanInput(
+                node, snapshot, queries, parseFilter(snapshot, dataset, requests.getFirst()), memory);
         try (Deadline deadline = Deadline.start(node.scheduler(), null)) {
             return createAnswers(snapshot, attributes, hits, _ -> null, deadline, memory, startNanoTime);
         }
@@ -196,8 +198,17 @@ public final class QueryService {
         Snapshot snapshot = findLocalSnapshot(dataset, scope)
                 .orElseGet(() -> deadline.runWithDeadline(() -> takeSnapshot(dataset, scope)));
         checkDimensions(snapshot, dataset, queries, fieldName);
-        RowFilter filter = FilterParser.parseFilter(
-                scope.filter(), snapshot.catalog().requireDataset(dataset).getSchema());
+        RowFilter filter = parseFilter(snapshot, dataset, scope);
+        if (!filter.isUnconditional()
+                && !snapshot.catalog()
+                        .requireBuild(snapshot.version().buildId())
+                        .resolveIndexFormat()
+                        .hasColumns()) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "version " + snapshot.version().number() + " of dataset '" + dataset
+                            + "' has the index format of releases before 0.5.0, which cannot be filtered; build a new version, or use a scan");
+        }
         SnapshotKey snapshotKey = snapshot.createKey();
         BuildKey build = snapshotKey.build();
         ManifestCache.LoadedManifest manifest = manifests
@@ -223,6 +234,11 @@ public final class QueryService {
 
     public ColumnLookup getColumnLookup() {
         return columns;
+    }
+
+    private static RowFilter parseFilter(Snapshot snapshot, String dataset, QueryRequest request) {
+        return FilterParser.parseFilter(
+                request.filter(), snapshot.catalog().requireDataset(dataset).getSchema());
     }
 
     private static List<AttributeDefinition> resolveAttributes(Catalog catalog, String dataset, QueryRequest request) {
@@ -310,6 +326,7 @@ public final class QueryService {
                     "min_revision is " + minRevision + ", but the latest revision is "
                             + catalog.getDatasetRevision(dataset));
         }
+        FilterParser.checkColumns(request.filter(), current.getSchema());
         return Snapshot.fromCatalog(catalog, dataset, request.version());
     }
 }

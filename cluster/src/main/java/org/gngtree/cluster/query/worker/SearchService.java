@@ -57,7 +57,7 @@ public final class SearchService {
         this.node = node;
         this.store = store;
         this.edits = edits;
-        services = new WorkerSearch.Services(node, shards, rowServices);
+        services = new WorkerSearch.Services(node, shards, rowServices, new FilterMasks(node));
         admission = new ReplyAdmission(node.memory(), node.rpc());
     }
 

@@ -24,6 +24,7 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.RowMask;
 import org.gngtree.core.search.ScopedQuery;
 import org.gngtree.core.search.SearchResult;
 import org.gngtree.core.search.ShardRouter;
@@ -67,7 +68,9 @@ final class WorkerSearch {
         }
         return acquireShards()
                 .thenCompose(leases -> CompletableFuture.completedFuture(leases)
-                        .thenCompose(this::searchShards)
+                        .thenCompose(_ -> services.filterMasks.applyFilter(
+                                request, leases, Map.of(), () -> job.expectProgressWithin(LOAD_TIMEOUT)))
+                        .thenCompose(masks -> searchShards(leases, masks))
                         .whenComplete((_, _) -> leases.values().forEach(ShardCache.Lease::close)))
                 .thenCompose(_ -> startSearch());
     }
@@ -89,7 +92,8 @@ final class WorkerSearch {
                 .thenApply(lease -> new TreeMap<>(Map.of(shard, lease)));
     }
 
-    private CompletableFuture<Boolean> searchShards(SortedMap<Integer, ShardCache.Lease> leases) {
+    private CompletableFuture<Boolean> searchShards(
+            SortedMap<Integer, ShardCache.Lease> leases, Map<ShardIndex, RowMask> masks) {
         SortedMap<Integer, ShardIndex> shards = new TreeMap<>();
         leases.forEach((shard, lease) -> shards.put(shard, lease.getShard()));
         BitSet acquiredShards = new BitSet();
@@ -102,7 +106,7 @@ final class WorkerSearch {
             selected.and(request.shardQueries().get(index).shards());
             if (!selected.isEmpty() && !isCancelled(index)) {
                 queryIndexes.add(index);
-                queries.add(createQuery(index, selected, shards));
+                queries.add(createQuery(index, selected, shards).withRowMasks(masks));
             }
         }
         ShardRows rows = services.rows.createShardRows(
@@ -166,7 +170,7 @@ final class WorkerSearch {
     }
 
     /** What all searches of a worker share. */
-    record Services(NodeContext node, ShardCache shards, RowServices rows) {}
+    record Services(NodeContext node, ShardCache shards, RowServices rows, FilterMasks filterMasks) {}
 
     /**
      * How a request is run.
