@@ -94,8 +94,9 @@ public final class ShardConverter {
                     Scheduler.WorkClass.BACKGROUND,
                     source -> ShardFileReader.readSubtrees(source, shardName, summary));
             String indexName = key.getIndexName(shardIndex);
-            try (ShardFiles files = new ShardFiles(store, build, indexName, expectedBytes, subtrees)) {
-                files.writeFiles(file, ColumnEncoder.NONE, node.memory());
+            try (ShardFiles files = new ShardFiles(store, build, indexName)) {
+                files.createCacheFiles(subtrees, expectedBytes, 0);
+                files.writeFiles(file, subtrees, ColumnEncoder.NONE, node.memory());
                 Blob index = file.commitAs(indexName);
                 files.commitCacheFiles();
                 return index;

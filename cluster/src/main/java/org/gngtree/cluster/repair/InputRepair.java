@@ -30,12 +30,13 @@ import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.InputCheck;
 import org.gngtree.cluster.storage.ReplicaHealth;
+import org.gngtree.cluster.storage.RowFileCover;
 
 /**
  * Restores lost chunks and answers each {@link InputCheck}, on the leader. Concurrent checks share one pass, so the retirement
- * of a version reads each replica of its input once, whatever the number of workers.
+ * of a version reads each replica of its input at most once, whatever the number of workers.
  *
- * <p>A file is released if each input file that it duplicates either passes the {@link ReplicaChecker}, or is a lost
+ * <p>A file is released if each input file that it duplicates has a {@link RowFileCover}, passes the {@link ReplicaChecker}, or is a lost
  * chunk whose fully replicated partial file includes the rows of this file.
  */
 public final class InputRepair {
@@ -114,7 +115,10 @@ public final class InputRepair {
         private final SortedMap<String, LostChunk> lostChunks = LostChunk.listChunks(health);
         private final Map<RowOrigin, Group> groups = new LinkedHashMap<>();
 
+        private final RowFileCover cover;
+
         Pass(List<InputCheck> requests) {
+            cover = new RowFileCover(node, health, requests);
             for (InputCheck request : requests) {
                 request.fileNames().forEach(name -> getGroup(name).releasable.add(new Copy(request.node(), name)));
             }
@@ -160,13 +164,17 @@ public final class InputRepair {
         /** Reads nothing for a group that an unreachable file rules out, since its workers ask repeatedly during an outage. */
         void checkReplicas() {
             Set<String> names = new TreeSet<>();
-            for (Group group : groups.values()) {
+            groups.forEach((origin, group) -> {
                 group.inputNames.removeAll(lostChunks.keySet());
                 if (!group.releasable.isEmpty()
                         && group.inputNames.stream().map(catalog::requireBlob).allMatch(health::isReadable)) {
+                    // The three replicas of a shard file must not give way to one row file.
+                    if (group.releasable.stream().allMatch(copy -> BlobKind.ROWS.matchesName(copy.fileName))) {
+                        group.inputNames.removeAll(cover.listCoveredChunks(origin));
+                    }
                     names.addAll(group.inputNames);
                 }
-            }
+            });
             Set<String> intactNames = checker.findIntactBlobs(health, names);
             groups.values().stream()
                     .filter(group -> !intactNames.containsAll(group.inputNames))

@@ -14,6 +14,11 @@ public interface Disk {
     /** Creates a file that does not exist yet. */
     WritableFile createFile(String name) throws IOException;
 
+    /** Like {@link #createFile}, for bytes that should stay in the page cache. */
+    default WritableFile createCachedFile(String name) throws IOException {
+        return createFile(name);
+    }
+
     /** Opens a file, or throws {@link NoSuchFileException}. */
     ByteSource openFile(String name) throws IOException;
 
@@ -37,6 +42,11 @@ public interface Disk {
 
     /** Returns a number that is equal for the disks of one machine that share their free space. */
     long getVolumeId();
+
+    /** Returns the memory of the machine or container, which bounds the page cache, or 0 if it is unknown. */
+    default long getMachineMemoryBytes() {
+        return 0;
+    }
 
     /** An unbuffered, append-only file. */
     interface WritableFile extends Closeable {

@@ -25,6 +25,9 @@ public enum MemoryPool {
     IMPORTS(1.0 / 8, 32),
     /** Running build tasks. Its whole limit is guaranteed, and determines the number of task slots. */
     BUILD_TASKS(1.0 / 8, Integer.MAX_VALUE),
+    /** The index files that a builder has written, until they are replicated and loaded. */
+    INDEX_IMAGES(1.0 / 16, 4),
+
     /** Query messages from other nodes, until they are answered. Nothing waits for this pool. */
     QUERY_MESSAGES(1.0 / 16, 4),
     /** Hits that a relay or a scanning worker merges for another node. */
@@ -78,7 +81,7 @@ public enum MemoryPool {
     /** Messages that wait to be sent, per traffic class. Above it, no large reply is produced. */
     public static final double SEND_QUEUE_FRACTION = 1.0 / 32;
 
-    /** The page cache that preloaded rows may fill, in relation to the heap, which is 55% of the machine's memory. */
+    /** The page cache that preloaded rows may fill on any machine, in relation to the heap. */
     public static final double PAGE_CACHE_FRACTION = 1.0 / 2;
 
     /** In a smaller heap, the guarantees shrink in proportion. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -44,6 +45,9 @@ public final class BlobStore {
 
     /** The temporary files whose deletion has failed. */
     private final Set<String> abandonedNames = new ConcurrentSkipListSet<>();
+
+    private final Map<String, FileImage> imagesByName = new ConcurrentHashMap<>();
+    private final Set<String> cachedNames = ConcurrentHashMap.newKeySet();
 
     /** Creates a store that refuses writes which would leave less than {@code reservedBytes} of free space. */
     public BlobStore(String nodeName, MonitoredDisk disk, Scheduler scheduler, long reservedBytes) {
@@ -119,6 +123,24 @@ public final class BlobStore {
         return disk.getVolumeId();
     }
 
+    long getMachineMemoryBytes() {
+        return disk.getMachineMemoryBytes();
+    }
+
+    /** Returns the modifiable, thread-safe set of the files that were loaded or written into the page cache. */
+    public Set<String> getCachedNames() {
+        return cachedNames;
+    }
+
+    /** Makes {@link #streamBlob} read file {@code name} from {@code image}, even before the file is committed. */
+    public void attachImage(String name, FileImage image) {
+        imagesByName.put(name, image);
+    }
+
+    public void detachImage(String name, FileImage image) {
+        imagesByName.remove(name, image);
+    }
+
     /** Returns the free space above the reserve. */
     public long getUsableBytes() {
         return Math.max(0, scheduler.runWork(Scheduler.WorkClass.DISK, disk::getUsableBytes) - reservedBytes);
@@ -136,7 +158,13 @@ public final class BlobStore {
 
     /** Like {@link #readBlob}, for bulk reads, which bypass the page cache. */
     public <T> T streamBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
-        return useBlob(name, workClass, () -> disk.openUncached(name), reader);
+        FileImage image = imagesByName.get(name);
+        return useBlob(name, workClass, () -> image == null ? disk.openUncached(name) : image, reader);
+    }
+
+    /** Like {@link #streamBlob}, but uses the page cache for a file that is there. It may thus miss damage on the device. */
+    public <T> T readBulk(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
+        return cachedNames.contains(name) ? readBlob(name, workClass, reader) : streamBlob(name, workClass, reader);
     }
 
     private <T> T useBlob(
@@ -193,7 +221,7 @@ public final class BlobStore {
     public boolean checkBlob(Blob blob, Scheduler.WorkClass workClass) {
         return Tasks.tryAction(
                 "Checking " + blob.name(),
-                () -> streamBlob(blob.name(), workClass, source -> {
+                () -> useBlob(blob.name(), workClass, () -> disk.openUncached(blob.name()), source -> {
                     if (source.getSize() != blob.size() || computeChecksum(source) != blob.checksum()) {
                         throw new CorruptDataException("the size or the checksum differs from the catalog");
                     }
@@ -245,7 +273,12 @@ public final class BlobStore {
 
     /** Creates a file for about {@code expectedBytes}, which is deleted on close unless it is committed. */
     public TemporaryFile createTemporaryFile(long expectedBytes) {
-        return createFile(expectedBytes, new TemporaryFile.WriteListener() {
+        return createTemporaryFile(expectedBytes, false);
+    }
+
+    /** Like {@link #createTemporaryFile(long)}, and writes through the page cache if {@code isCached}. */
+    public TemporaryFile createTemporaryFile(long expectedBytes, boolean isCached) {
+        return createFile(expectedBytes, isCached, new TemporaryFile.WriteListener() {
             @Override
             public void recordFailure(long acceptedBytes, IOException error) {
                 writeFailures.recordFailure(expectedBytes, acceptedBytes, error);
@@ -260,13 +293,13 @@ public final class BlobStore {
 
     /** Creates a file whose failures are not recorded, because the {@link DiskProbe} reports them and their end itself. */
     TemporaryFile createProbeFile() {
-        return createFile(0, new TemporaryFile.WriteListener() {});
+        return createFile(0, false, new TemporaryFile.WriteListener() {});
     }
 
-    private TemporaryFile createFile(long expectedBytes, TemporaryFile.WriteListener listener) {
+    private TemporaryFile createFile(long expectedBytes, boolean isCached, TemporaryFile.WriteListener listener) {
         checkSpace(expectedBytes);
         String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
-        return new TemporaryFile(disk, scheduler, name, intactFiles, abandonedNames::add, listener);
+        return new TemporaryFile(disk, scheduler, name, intactFiles, abandonedNames::add, listener, isCached);
     }
 
     /** Throws unless {@code expectedBytes} are usable. */

@@ -143,6 +143,16 @@ public final class MonitoredDisk implements Disk {
     }
 
     @Override
+    public WritableFile createCachedFile(String name) throws IOException {
+        return new MonitoredFile(name, runMetadataOperation("creation", name, () -> disk.createCachedFile(name)));
+    }
+
+    @Override
+    public long getMachineMemoryBytes() {
+        return disk.getMachineMemoryBytes();
+    }
+
+    @Override
     public void renameFile(String source, String target) throws IOException {
         runWrite("rename", source, 0, () -> disk.renameFile(source, target));
     }

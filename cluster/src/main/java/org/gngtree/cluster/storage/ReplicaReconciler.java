@@ -59,6 +59,7 @@ public final class ReplicaReconciler {
         this.diskProbe = diskProbe;
         this.orphans = orphans;
         this.collector = new GarbageCollector(node, store, orphans, conversions);
+        RowFileCover.registerHandler(node, store);
         this.fetchFailures = new FetchFailures(node.scheduler());
         this.merger = new ReplicaMerger(node, store, transfer);
         this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), Set.of(), 0, null);

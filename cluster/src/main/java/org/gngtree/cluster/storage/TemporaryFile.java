@@ -27,6 +27,7 @@ public final class TemporaryFile implements AutoCloseable {
     private final Disk.WritableFile file;
     private final CRC32C checksum = new CRC32C();
     private @Nullable BlockOutputStream output;
+    private @Nullable FileImage image;
     private long size;
 
     TemporaryFile(
@@ -35,14 +36,22 @@ public final class TemporaryFile implements AutoCloseable {
             String temporaryName,
             IntactFiles intactFiles,
             Consumer<String> onFailedDeletion,
-            WriteListener listener) {
+            WriteListener listener,
+            boolean isCached) {
         this.listener = listener;
         this.onFailedDeletion = onFailedDeletion;
         this.disk = disk;
         this.scheduler = scheduler;
         this.temporaryName = temporaryName;
         this.intactFiles = intactFiles;
-        this.file = scheduler.runWork(Scheduler.WorkClass.DISK, () -> disk.createFile(temporaryName));
+        this.file = scheduler.runWork(
+                Scheduler.WorkClass.DISK,
+                () -> isCached ? disk.createCachedFile(temporaryName) : disk.createFile(temporaryName));
+    }
+
+    /** Appends all later writes to {@code target} too. */
+    public void copyWritesTo(FileImage target) {
+        image = target;
     }
 
     /** Appends the remaining bytes of {@code source}. */
@@ -113,6 +122,11 @@ public final class TemporaryFile implements AutoCloseable {
             intactFiles.addFile(name);
             return true;
         });
+        return describeAs(name);
+    }
+
+    /** Returns the result of {@link #commitAs} without committing. */
+    public Blob describeAs(String name) {
         return new Blob(name, size, (int) checksum.getValue(), List.of());
     }
 
@@ -149,6 +163,9 @@ public final class TemporaryFile implements AutoCloseable {
     }
 
     private void writeBytes(ByteBuffer source) throws IOException {
+        if (image != null) {
+            image.appendBytes(source.duplicate());
+        }
         long previousSize = size;
         size += source.remaining();
         try {

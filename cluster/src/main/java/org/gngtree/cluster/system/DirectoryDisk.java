@@ -1,7 +1,9 @@
 package org.gngtree.cluster.system;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,8 @@ public final class DirectoryDisk implements Disk {
     private final FileStore fileStore;
     private final long blockBytes;
     private final long volumeId;
+    private final long machineMemoryBytes =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
 
     /** Uses {@code directory}, which must exist. */
     public DirectoryDisk(Path directory) throws IOException {
@@ -36,6 +40,11 @@ public final class DirectoryDisk implements Disk {
     @Override
     public WritableFile createFile(String name) throws IOException {
         return new NewFile(resolveFile(name), blockBytes);
+    }
+
+    @Override
+    public WritableFile createCachedFile(String name) throws IOException {
+        return new NewFile(resolveFile(name), 0);
     }
 
     @Override
@@ -81,6 +90,11 @@ public final class DirectoryDisk implements Disk {
     @Override
     public long getVolumeId() {
         return volumeId;
+    }
+
+    @Override
+    public long getMachineMemoryBytes() {
+        return machineMemoryBytes;
     }
 
     private Path resolveFile(String name) throws IOException {

@@ -15,20 +15,24 @@ import org.jspecify.annotations.Nullable;
  * stored. Not thread-safe.
  */
 final class CacheFile implements AutoCloseable {
+    private final BlobStore store;
     private final String name;
+    private boolean isCached;
 
     private @Nullable TemporaryFile file;
     private @Nullable RowSink sink;
     private boolean hasFailed;
 
     /** Creates an instance whose steps do nothing unless {@link #createFile} succeeds. */
-    CacheFile(String name) {
+    CacheFile(BlobStore store, String name) {
+        this.store = store;
         this.name = name;
     }
 
     /** Creates the temporary file if {@code requiredBytes} are usable, and returns whether that succeeded. */
-    boolean createFile(BlobStore store, long requiredBytes) {
-        return Tasks.tryAction("Creating " + name, () -> file = store.createTemporaryFile(requiredBytes));
+    boolean createFile(long requiredBytes, boolean usesPageCache) {
+        isCached = usesPageCache;
+        return Tasks.tryAction("Creating " + name, () -> file = store.createTemporaryFile(requiredBytes, isCached));
     }
 
     /** Returns the receiver of the rows. Call it from a unit of work. */
@@ -47,7 +51,12 @@ final class CacheFile implements AutoCloseable {
     }
 
     void commitFile() {
-        tryStep(target -> target.commitAs(name));
+        tryStep(target -> {
+            target.commitAs(name);
+            if (isCached) {
+                store.getCachedNames().add(name);
+            }
+        });
     }
 
     @Override

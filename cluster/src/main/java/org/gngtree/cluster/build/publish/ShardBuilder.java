@@ -6,26 +6,19 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.build.shuffle.Shuffle;
 import org.gngtree.cluster.build.workspace.BuildJob;
-import org.gngtree.cluster.build.workspace.BuildSizing;
-import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.runtime.Memoizer;
-import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.frames.FrameEncoder;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.ShardPlan;
-import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.shuffle.RowSegments;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.SubtreeBuilder;
@@ -36,10 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardBuilder {
     private final NodeContext node;
     private final BlobStore store;
-    private final BlobReplicator replicator;
     private final Shuffle shuffle;
     private final BuildRecorder recorder;
-    private final VersionLoader versionLoader;
+    private final ShardStorer.Services storerServices;
 
     public ShardBuilder(
             NodeContext node,
@@ -52,10 +44,9 @@ public final class ShardBuilder {
 
         this.node = node;
         this.store = store;
-        this.replicator = replicator;
         this.shuffle = shuffle;
         this.recorder = recorder;
-        this.versionLoader = versionLoader;
+        storerServices = new ShardStorer.Services(node, store, replicator, recorder, versionLoader);
         workspaces.registerHandler(ShardRequest.METHOD, this::handleRequest);
     }
 
@@ -83,68 +74,22 @@ public final class ShardBuilder {
         results.findValue(request.shardIndex())
                 .filter(previous -> !store.checkBlob(previous.blob(), Scheduler.WorkClass.DISK))
                 .ifPresent(previous -> results.removeKeys(index -> index == request.shardIndex()));
-        long taskBytes = BuildSizing.estimateSubtreeBytes(
-                        workspace.getInput().parameters(),
-                        countRows(request),
-                        workspace.getInput().dimension())
-                + workspace.getInput().columns().estimateMemoryBytes(countRows(request));
-        ShardResult result = results.getValue(
-                request.shardIndex(),
-                () -> TaskSlots.runInSlot(
-                        node, MemoryPool.BUILD_TASKS, taskBytes, () -> buildShard(workspace, request)));
-        if (request.expectedBlob() != null) {
-            return result;
+        try (ShardStorer storer = new ShardStorer(storerServices, workspace.getInput(), request)) {
+            ShardResult result = results.getValue(
+                    request.shardIndex(), () -> storer.storeShard(() -> buildSubtrees(workspace, request)));
+            return request.expectedBlob() == null
+                    ? new ShardResult(storer.replicateIndex(result.blob()), result.summary())
+                    : result;
         }
-        Blob replicated = recordStep(request, "Replicate", () -> replicator.replicateLocalBlob(result.blob()));
-        return new ShardResult(replicated, result.summary());
-    }
-
-    private static long countRows(ShardRequest request) {
-        return request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
     }
 
     private <T> T recordStep(ShardRequest request, String step, Supplier<T> work) {
         return recorder.recordSpan(request.getOwnerId(), step + " shard " + request.shardIndex(), work);
     }
 
-    private ShardResult buildShard(Workspace workspace, ShardRequest request) {
-        BuildJob job = request.job();
-        workspace.getValues().getLevels(job, request.levelCount());
-        workspace.getValues().getShardMap(job);
-        String name = job.key().getIndexName(request.shardIndex());
-        long expectedBytes = BuildSizing.estimateIndexBytes(
-                        workspace.getInput().parameters(),
-                        countRows(request),
-                        workspace.getInput().dimension())
-                + workspace.getInput().columns().estimateEncodedBytes(countRows(request));
-        Build build = node.getCatalog().requireBuild(job.key().id());
-        try (TemporaryFile file = store.createTemporaryFile(expectedBytes);
-                ShardFiles files =
-                        new ShardFiles(store, build, name, expectedBytes, buildSubtrees(workspace, request))) {
-            ShardSummary summary = recordStep(
-                    request,
-                    "Write",
-                    () -> files.writeFiles(
-                            file,
-                            new FrameEncoder(workspace.getInput().columns().columns()),
-                            node.memory()));
-            Blob expectedBlob = request.expectedBlob();
-            if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
-                throw new IllegalStateException("the rebuilt index file " + name + " differs from the original");
-            }
-            if (expectedBlob == null) {
-                versionLoader.markBuiltShard(name);
-            }
-            Blob blob = recordStep(request, "Sync", () -> {
-                Blob index = file.commitAs(name);
-                files.commitCacheFiles();
-                return index;
-            });
-            return new ShardResult(blob, summary.toBytes());
-        }
-    }
-
     private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request) {
+        workspace.getValues().getLevels(request.job(), request.levelCount());
+        workspace.getValues().getShardMap(request.job());
         List<RowBlock> blocks = request.specs().stream()
                 .map(spec -> new RowBlock(workspace.getInput().dimension(), Math.toIntExact(spec.rowCount())))
                 .toList();

@@ -25,30 +25,37 @@ import org.gngtree.core.tree.Subtree;
 public final class ShardFiles implements AutoCloseable {
     private final Build build;
     private final String indexName;
-    private final List<Subtree> subtrees;
     private final CacheFile rowFile;
     private final CacheFile cellFile;
 
-    /** Creates those of the row file and the cell file that leave {@code indexBytes} of usable space. */
-    public ShardFiles(BlobStore store, Build build, String indexName, long indexBytes, List<Subtree> subtrees) {
+    public ShardFiles(BlobStore store, Build build, String indexName) {
         this.build = build;
         this.indexName = indexName;
-        this.subtrees = subtrees;
+        rowFile = new CacheFile(store, BlobNames.getSiblingName(indexName, BlobKind.ROWS));
+        cellFile = new CacheFile(store, BlobNames.getSiblingName(indexName, BlobKind.CELLS));
+    }
+
+    /**
+     * Creates those of the row file and the cell file that leave {@code indexBytes} of usable space.
+     *
+     * @param cacheableBytes how much may be written through the page cache; the cell file goes first
+     */
+    public void createCacheFiles(List<Subtree> subtrees, long indexBytes, long cacheableBytes) {
         RowFilePlan plan = RowFilePlan.fromExecutionPlan(build.specification().plan());
         long rowCount = subtrees.stream()
                 .mapToLong(subtree -> subtree.root().rowCount())
                 .sum();
         int dimension = subtrees.getFirst().rows().getDimension();
-        rowFile = new CacheFile(BlobNames.getSiblingName(indexName, BlobKind.ROWS));
-        cellFile = new CacheFile(BlobNames.getSiblingName(indexName, BlobKind.CELLS));
         long rowBytes = plan.estimateDiskBytes(rowCount, dimension);
-        boolean hasRowFile = plan.storesRows() && rowFile.createFile(store, indexBytes + rowBytes);
         long cellBytes = CellFileWriter.estimateFileSize(rowCount, dimension);
-        cellFile.createFile(store, indexBytes + (hasRowFile ? rowBytes : 0) + cellBytes);
+        boolean hasRowFile =
+                plan.storesRows() && rowFile.createFile(indexBytes + rowBytes, cellBytes + rowBytes <= cacheableBytes);
+        cellFile.createFile(indexBytes + (hasRowFile ? rowBytes : 0) + cellBytes, cellBytes <= cacheableBytes);
     }
 
     /** Writes all files, and commits none. Waits until {@code memory} has room for the writer's buffers, since the rows fill the task's slot. */
-    public ShardSummary writeFiles(TemporaryFile indexFile, ColumnEncoder columnEncoder, MemoryBudget memory) {
+    public ShardSummary writeFiles(
+            TemporaryFile indexFile, List<Subtree> subtrees, ColumnEncoder columnEncoder, MemoryBudget memory) {
         try (var _ = memory.reserveBytes(MemoryPool.SORTS, IndexWriter.estimateBufferBytes(subtrees))) {
             return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
                 ShardContent content = ShardContent.create(build.resolveIndexFormat(), subtrees, columnEncoder);

@@ -117,7 +117,7 @@ final class RowFileReader implements PartitionReader {
 
     private Selection loadIds(int[] rows) {
         String name = version.key().getRowsName(slice.shardIndex());
-        long[] storedIds = files.store().streamBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
+        long[] storedIds = files.store().readBulk(name, Scheduler.WorkClass.BACKGROUND, source -> {
             RowFile file = RowFile.open(source, name, version.manifest().getSummary(slice.shardIndex()));
             return file.hasIds() ? file.readIds(rows) : new long[0];
         });
@@ -177,7 +177,7 @@ final class RowFileReader implements PartitionReader {
         int blockRowCount = Math.min(
                 ChunkReader.chooseBlockRowCount(preferredRowCount, input.dimension()),
                 selection.rows[selection.rows.length - 1] - selection.rows[0] + 1);
-        files.store().streamBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
+        files.store().readBulk(name, Scheduler.WorkClass.BACKGROUND, source -> {
             RowFile.open(source, name, version.manifest().getSummary(slice.shardIndex()))
                     .streamRows(selection.rows, selection.ids, blockRowCount, visitor);
             return true;

@@ -12,14 +12,14 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.PageCacheBudget;
 
 /**
  * Reads the rows that queries will request from this worker into the page cache, in advance: the cell and row files of the shards that
- * it answers for, and its share of the input of versions without row files. Builds bypass that cache, and queries touch so
- * few rows that they would take hours to fill it. Used by one thread.
+ * it answers for, and its share of the input of versions without row files. Builds write
+ * through that cache only what fits beside the previous version, and queries touch so few rows that they would take hours to fill it. Used by one thread.
  */
 public final class RowPreloader {
     /** One unit of background work, after which build tasks and large queries get their turn. */
@@ -52,12 +52,16 @@ public final class RowPreloader {
                         .thenComparing(name -> !roles.isPublished(name)))
                 .toList();
         loadedNames.retainAll(names);
-        long freeBytes = node.memory().getFractionBytes(MemoryPool.PAGE_CACHE_FRACTION);
+        store.getCachedNames().retainAll(names);
+        long freeBytes = PageCacheBudget.computeLimitBytes(node, store);
         for (String name : names) {
             long size = store.getSize(name);
             freeBytes -= size;
             if (freeBytes >= 0 && loadedNames.add(name)) {
-                readFile(name, size);
+                boolean isWrittenToCache = !store.getCachedNames().add(name);
+                if (!isWrittenToCache || BlobKind.CELLS.matchesName(name)) {
+                    readFile(name, size);
+                }
                 if (BlobKind.CELLS.matchesName(name)) {
                     // Linux evicts pages that were read once first, so the rows that follow would displace the cells.
                     readFile(name, size);

@@ -82,6 +82,11 @@ public final class VersionLoader {
         roles.markBuiltShard(name);
     }
 
+    /** Loads the stored shard {@code name}, which {@link #markBuiltShard} has marked, if it fits. */
+    public void preloadShard(String name) {
+        shards.preloadShard(name);
+    }
+
     /**
      * Waits until the reachable nodes know {@code revision}. A node that counts as down is called too, because one with an
      * unusable disk sends no heartbeats but answers queries.

@@ -1,0 +1,146 @@
+package org.gngtree.cluster.build.publish;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.gngtree.cluster.build.workspace.BuildInput;
+import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.profile.BuildRecorder;
+import org.gngtree.cluster.query.cache.VersionLoader;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.FileImage;
+import org.gngtree.cluster.storage.PageCacheBudget;
+import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.frames.FrameEncoder;
+import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.tree.Subtree;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the shard of one request. Only building and writing hold the rows. The fsyncs, the replication and the loading of the index
+ * then run concurrently, beside the next shard, and read the index from a {@link FileImage}. See journal/no-rereads.md. Not thread-safe.
+ */
+final class ShardStorer implements AutoCloseable {
+    private final Services services;
+    private final NodeContext node;
+    private final BlobStore store;
+    private final ShardRequest request;
+    private final BuildInput input;
+    private final String indexName;
+    private final long rowCount;
+    private final long expectedIndexBytes;
+
+    private MemoryBudget.@Nullable Reservation imageReservation;
+    private @Nullable FileImage image;
+    private @Nullable ShardFiles files;
+    private @Nullable TemporaryFile indexFile;
+    private @Nullable CompletableFuture<Blob> replication;
+
+    ShardStorer(Services services, BuildInput input, ShardRequest request) {
+        this.services = services;
+        this.input = input;
+        this.request = request;
+        node = services.node;
+        store = services.store;
+        indexName = request.job().key().getIndexName(request.shardIndex());
+        rowCount = request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
+        expectedIndexBytes = BuildSizing.estimateIndexBytes(input.parameters(), rowCount, input.dimension())
+                + input.columns().estimateEncodedBytes(rowCount);
+    }
+
+    /** Calls {@code subtreeSupplier} once there is memory for the rows, and returns when the local files are durable. */
+    ShardResult storeShard(Supplier<List<Subtree>> subtreeSupplier) {
+        long taskBytes = BuildSizing.estimateSubtreeBytes(input.parameters(), rowCount, input.dimension())
+                + input.columns().estimateMemoryBytes(rowCount);
+        ShardSummary summary;
+        try (var _ = node.memory().reserveBytes(MemoryPool.BUILD_TASKS, taskBytes)) {
+            summary = writeFiles(subtreeSupplier);
+        }
+        TemporaryFile file = Objects.requireNonNull(indexFile);
+        Blob expectedBlob = request.expectedBlob();
+        if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
+            throw new IllegalStateException("the rebuilt index file " + indexName + " differs from the original");
+        }
+        if (image != null) {
+            Objects.requireNonNull(imageReservation).forceResize(image.getSize());
+            store.attachImage(indexName, image);
+            replication = node.tasks().forkTask(() -> copyIndex(file.describeAs(indexName)));
+            services.versionLoader.markBuiltShard(indexName);
+        }
+        return new ShardResult(recordStep("Sync", () -> commitFiles(file)), summary.toBytes());
+    }
+
+    /** Returns {@code index} with its replicas. An earlier request may have stored it. */
+    Blob replicateIndex(Blob index) {
+        return replication == null ? copyIndex(index) : Tasks.joinUnwrapped(replication);
+    }
+
+    @Override
+    public void close() {
+        if (image != null) {
+            store.detachImage(indexName, image);
+        }
+        try (var _ = imageReservation;
+                var _ = indexFile) {
+            if (files != null) {
+                files.close();
+            }
+        }
+    }
+
+    private ShardSummary writeFiles(Supplier<List<Subtree>> subtreeSupplier) {
+        TemporaryFile file = store.createTemporaryFile(expectedIndexBytes);
+        indexFile = file;
+        List<Subtree> subtrees = subtreeSupplier.get();
+        long cacheableBytes = 0;
+        if (request.expectedBlob() == null) {
+            imageReservation = node.memory().reserveBytes(MemoryPool.INDEX_IMAGES, expectedIndexBytes);
+            image = new FileImage(expectedIndexBytes);
+            file.copyWritesTo(image);
+            cacheableBytes = PageCacheBudget.computeFreeBytes(node, store);
+        }
+        Build build = node.getCatalog().requireBuild(request.job().key().id());
+        ShardFiles shardFiles = new ShardFiles(store, build, indexName);
+        files = shardFiles;
+        shardFiles.createCacheFiles(subtrees, expectedIndexBytes, cacheableBytes);
+        return recordStep(
+                "Write",
+                () -> shardFiles.writeFiles(
+                        file, subtrees, new FrameEncoder(input.columns().columns()), node.memory()));
+    }
+
+    private Blob commitFiles(TemporaryFile file) {
+        Blob index = file.commitAs(indexName);
+        CompletableFuture<Boolean> load = node.tasks()
+                .forkTask(() -> image != null
+                        && Tasks.tryAction(
+                                "Loading " + indexName, () -> services.versionLoader.preloadShard(indexName)));
+        Objects.requireNonNull(files).commitCacheFiles();
+        load.join();
+        return index;
+    }
+
+    private Blob copyIndex(Blob index) {
+        return recordStep("Replicate", () -> services.replicator.replicateLocalBlob(index));
+    }
+
+    private <T> T recordStep(String step, Supplier<T> work) {
+        return services.recorder.recordSpan(request.getOwnerId(), step + " shard " + request.shardIndex(), work);
+    }
+
+    record Services(
+            NodeContext node,
+            BlobStore store,
+            BlobReplicator replicator,
+            BuildRecorder recorder,
+            VersionLoader versionLoader) {}
+}
