@@ -2,8 +2,6 @@ package org.gngtree.cli.console;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.data.RowSource;
 
 /** Reports each pass over a {@link RowSource} on a progress bar. A pass shorter than a second shows nothing. */
@@ -18,11 +16,6 @@ public record ProgressRowSource(RowSource rows, Console console, String title) i
     @Override
     public long getRowCount() {
         return rows.getRowCount();
-    }
-
-    @Override
-    public List<ColumnSelector> listColumns() {
-        return rows.listColumns();
     }
 
     @Override

@@ -4,16 +4,16 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.gngtree.cluster.column.DatasetColumns;
+import org.gngtree.core.attributes.AttributeRowSource;
 import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.attributes.PayloadEncoder;
-import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
 
 /** The rows of vector files, with their labels and attributes as payloads. */
-public record FileRows(VectorFiles files) implements RowSource {
+public record FileRows(VectorFiles files) implements AttributeRowSource {
     private static final int SAMPLE_ROW_COUNT = 256;
 
     @Override

@@ -12,6 +12,7 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.Filter;
 import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.query.FilterParser;
 import org.gngtree.cluster.query.QueryParser;
 import org.gngtree.core.attributes.ColumnSelector;
@@ -63,7 +64,8 @@ public final class LocalQueries {
         List<RowFilter> filters = parseFilters(lines, schema, _ -> {});
         long[] elapsedNanos = new long[scans.size()];
         rows.readBlocks(SCAN_BLOCK_BYTES / (rows.getDimension() * Float.BYTES), block -> {
-            Map<RowFilter, BitSet> selectedRows = selectRows(filters, rows.listColumns(), block);
+            Map<RowFilter, BitSet> selectedRows =
+                    selectRows(filters, DatasetColumns.listColumns(schema.attributeColumns()), block);
             IntStream.range(0, scans.size()).parallel().forEach(queryIndex -> {
                 long startNanos = System.nanoTime();
                 scans.get(queryIndex)

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.verify;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,13 +16,16 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowReader;
+import org.gngtree.core.frames.ShardAttributes;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.shard.IndexNode;
 import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.shard.ShardVerifier;
 
 /** Runs the {@link ShardVerifier} on an index file of this worker, with the rows of its row file or else of the input. */
@@ -52,10 +56,28 @@ record IndexChecker(NodeContext node, BlobStore store, InputRows inputRows) {
             return List.of("shard " + shardIndex + ": " + error.getMessage());
         }
         RowReader reader = (firstRow, _) -> Objects.requireNonNull(rows.get(firstRow));
-        return store.streamBlob(
-                name,
-                Scheduler.WorkClass.BACKGROUND,
-                source -> ShardVerifier.verify(manifest, shardIndex, source, name, reader));
+        return store.streamBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
+            List<String> problems = ShardVerifier.verify(manifest, shardIndex, source, name, reader);
+            return !problems.isEmpty()
+                            || hasAttributeChecksum(
+                                    ShardIndex.open(source, name), source, manifest.getSummary(shardIndex))
+                    ? problems
+                    : List.of(
+                            "shard " + shardIndex + ": the labels and attributes differ from the manifest's checksum");
+        });
+    }
+
+    private static boolean hasAttributeChecksum(ShardIndex index, ByteSource file, ShardSummary expected)
+            throws IOException {
+        if (!index.getFormat().hasColumns()) {
+            return true;
+        }
+        ShardAttributes attributes = new ShardAttributes(index, column -> index.readColumn(column, file));
+        long checksum = 0;
+        for (int subtree = 0; subtree < index.getSubtrees().size(); subtree++) {
+            checksum += attributes.computeChecksum(subtree);
+        }
+        return checksum == expected.getAttributeChecksum();
     }
 
     /** Returns the rows of each subtree by its first row index. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
+import org.gngtree.core.attributes.AttributeRowSource;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.frames.FrameEncoder;
@@ -76,7 +77,7 @@ public final class LocalBuilder {
         BuildLimits limits = BuildLimits.compute(
                 rowCount,
                 source.getDimension(),
-                source.estimateColumnBytesPerRow(),
+                AttributeRowSource.estimateColumnBytesPerRow(source),
                 parameters,
                 threadCount,
                 memoryBytes);
@@ -99,7 +100,11 @@ public final class LocalBuilder {
             ThreadBuffers buffers = new ThreadBuffers(source.getDimension());
             UpperTree tree = new UpperTreeBuilder(input, pool, limits, buffers).growTree(root);
             LocalBuilder builder = new LocalBuilder(
-                    tree, limits.shardRowCount(), staging.getPath(), buffers, new FrameEncoder(source.listColumns()));
+                    tree,
+                    limits.shardRowCount(),
+                    staging.getPath(),
+                    buffers,
+                    new FrameEncoder(AttributeRowSource.listColumns(source)));
             builder.store.addInput(input, pool);
             long shardStartNanos = System.nanoTime();
             long upperNanos = shardStartNanos - startNanos - input.getReadNanos() - builder.store.getSpillNanos();

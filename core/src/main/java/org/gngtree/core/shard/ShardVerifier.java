@@ -14,7 +14,6 @@ import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowReader;
-import org.gngtree.core.frames.ShardAttributes;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.UpperTree;
@@ -48,7 +47,7 @@ public final class ShardVerifier {
         };
         try {
             ShardIndex shard = ShardIndex.open(source, instanceId);
-            verifyAttributes(shard, source, manifest.getSummary(shardIndex), reporter);
+
             List<Subtree> subtrees = verifySubtrees(manifest, shardIndex, shard, rows, reporter);
             if (!subtrees.isEmpty()) {
                 OutputStream output = new BufferedOutputStream(new ComparingStream(source), READ_SIZE);
@@ -59,22 +58,6 @@ public final class ShardVerifier {
             reporter.accept(String.valueOf(exception.getMessage()));
         }
         return List.copyOf(problems);
-    }
-
-    private static void verifyAttributes(
-            ShardIndex shard, ByteSource source, ShardSummary summary, Consumer<String> reporter) throws IOException {
-        if (!shard.getFormat().hasColumns()) {
-            return;
-        }
-        ShardAttributes attributes = new ShardAttributes(shard, name -> shard.readColumn(name, source));
-        long checksum = 0;
-        for (int index = 0; index < shard.getSubtrees().size(); index++) {
-            checksum += attributes.computeChecksum(index);
-        }
-        if (checksum != summary.getAttributeChecksum()) {
-            reporter.accept("the attribute checksum is %016x, expected %016x"
-                    .formatted(checksum, summary.getAttributeChecksum()));
-        }
     }
 
     /** Takes the codebooks and the attributes from the file, because the rows do not determine them. */
