@@ -41,7 +41,7 @@ class ArchitectureTest {
         "client, client|api|core",
         "server, server|cluster|formats|api|core",
         // The command reaches a cluster only through the client. Local queries share the cluster's request parser.
-        "cli, cli|client|server|formats|api|core|cluster.query(?=.QueryParser$)"
+        "cli, cli|client|server|formats|api|core|cluster.query(?=.(Query|Filter)Parser$)|cluster.column(?=.DatasetColumns$)"
     })
     void moduleUsesOnlyLowerModules(String module, String allowedModules) {
         noClasses()
