@@ -3,6 +3,7 @@
 from ._candidates import Candidate, CandidateList
 from ._client import Client
 from ._dataset import Dataset
+from ._deletions import Deletion
 from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, UnavailableError
 from ._orphans import OrphanedFile, OrphanList, Orphans
 from ._records import Build, DatasetStatus, ImportedFile, OpenImport, Version
@@ -17,6 +18,7 @@ __all__ = [
     "Client",
     "Dataset",
     "DatasetStatus",
+    "Deletion",
     "GngTreeError",
     "Hits",
     "ImportedFile",

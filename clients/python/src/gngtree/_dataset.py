@@ -15,6 +15,7 @@ from ._arrays import round_to_float32
 from ._attributes import AttributeTable, list_attribute_columns, split_table
 from ._candidates import CandidateList, create_vector_request, parse_candidates
 from ._columns import ColumnOptions, bind_queries, bind_rows
+from ._deletions import Deletion, delete_rows
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
 from ._filters import Filter, encode_filter
@@ -144,6 +145,14 @@ class Dataset:
         """Omits the rows of an imported file from later builds. The ids of other rows do not change."""
         request = Request("DELETE", f"{self._path}/files/{file_id:d}", headers=create_idempotency_header(None))
         return self._fetch_status(request)
+
+    def delete_rows(self, filter: Filter, *, dry_run: bool = False) -> Deletion:
+        """Hides the rows that match `filter` in every version, and omits them from later builds.
+
+        Returns once no request can see them, which takes over two minutes while a node is unreachable.
+        With `dry_run`, it only counts them.
+        """
+        return delete_rows(self._caller, self._path, encode_filter(filter), dry_run)
 
     def submit_build(
         self,

@@ -68,6 +68,7 @@ class ImportedFile:
     row_count: int
     labelled: bool
     removed: bool
+    deleted_row_count: int = 0
 
 
 @dataclass(frozen=True)

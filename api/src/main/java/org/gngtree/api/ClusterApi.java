@@ -10,6 +10,7 @@ package org.gngtree.api;
 public interface ClusterApi
         extends ImportApi,
                 DatasetApi,
+                DeletionApi,
                 BuildApi,
                 ScheduleApi,
                 QueryApi,

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param id counts the files of the dataset from 1; names need not be unique
  * @param removed whether the file is kept only for retained versions or for builds that were submitted earlier
  * @param fingerprint the text with which the import identified the file's contents, if any
+ * @param deletedRowCount how many of the {@code rowCount} rows are deleted
  */
 public record ImportedFile(
         long id,
@@ -16,6 +17,19 @@ public record ImportedFile(
         long rowCount,
         boolean labelled,
         boolean removed,
-        @Nullable String fingerprint) {
+        @Nullable String fingerprint,
+        long deletedRowCount) {
     public static final int MAX_NAME_LENGTH = 1024;
+
+    /** Describes a file without deleted rows. */
+    public ImportedFile(
+            long id,
+            String name,
+            long firstId,
+            long rowCount,
+            boolean labelled,
+            boolean removed,
+            @Nullable String fingerprint) {
+        this(id, name, firstId, rowCount, labelled, removed, fingerprint, 0);
+    }
 }

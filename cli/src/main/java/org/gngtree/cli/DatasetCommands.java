@@ -2,6 +2,9 @@ package org.gngtree.cli;
 
 import java.io.IOException;
 import java.util.Map;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.Filter;
 import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
 import picocli.CommandLine.ArgGroup;
@@ -72,6 +75,32 @@ final class DatasetCommands {
             throws IOException {
         try (GngTreeClient client = connection.createClient()) {
             console.printResult(client.removeFile(name, file.resolveFileId(client, name)));
+        }
+    }
+
+    @Command(
+            name = "delete-rows",
+            description = "Hide the matching rows in every version, and omit them from later builds.")
+    void deleteRows(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Option(
+                            names = "--filter",
+                            required = true,
+                            paramLabel = "JSON",
+                            description = "The conditions that a row must meet.")
+                    String filter,
+            @Option(names = "--dry-run", description = "Only count the rows.") boolean isDryRun,
+            @Mixin ConnectionOptions connection)
+            throws InterruptedException {
+        DeletionRequest request = new DeletionRequest(Filter.fromJson(filter), isDryRun);
+        try (GngTreeClient client = connection.createClient()) {
+            Deletion deletion = client.submitDeletion(name, request, null);
+            if (deletion.state() == Deletion.State.PENDING) {
+                console.printMessage(
+                        "revision " + deletion.revision()
+                                + " is durable; waiting until every node has applied it or lost its read lease, which takes about 2 minutes");
+            }
+            console.printResult(client.awaitDeletion(deletion));
         }
     }
 

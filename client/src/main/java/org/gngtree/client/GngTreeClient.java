@@ -20,6 +20,7 @@ public final class GngTreeClient
         implements ClusterApi,
                 ImportCalls,
                 DatasetCalls,
+                DeletionCalls,
                 BuildCalls,
                 ScheduleCalls,
                 VectorFileCalls,

@@ -141,10 +141,22 @@ final class StoredRows extends AnchoredRows {
         long id = file.firstId() + row;
         RowHashes hashes = storedHashesById.get(id);
         if (hashes == null) {
-            hashes = RowHashes.hashValues(client.getRow(dataset, id).vector());
+            hashes = fetchRowHashes(file, id);
             storedHashesById.put(id, hashes);
         }
         return hashes;
+    }
+
+    /** A deleted row counts as one that no new file has. */
+    private RowHashes fetchRowHashes(ImportedFile file, long id) {
+        try {
+            return RowHashes.hashValues(client.getRow(dataset, id).vector());
+        } catch (ApiException failure) {
+            if (failure.getCode() != ErrorCode.NOT_FOUND || file.deletedRowCount() == 0) {
+                throw failure;
+            }
+            return new RowHashes(~id, ~id);
+        }
     }
 
     /** Returns rows of present files that equal {@code vector} in the latest version, if that version answers. */

@@ -227,10 +227,12 @@ public final class CatalogEditor {
         return countsRevisions ? base.getDatasetRevision(name) : null;
     }
 
-    /** Counts this command as one change of the rows of dataset {@code name}. {@link #putDataset} does so for its files. */
-    void advanceDatasetRevision(String name) {
+    /** Counts this command as one change of the rows of dataset {@code name}, and returns the new revision. {@link #putDataset} does so for its files. */
+    long advanceDatasetRevision(String name) {
         long numberFloor = epochStart == null ? 0 : epochStart.computeNumberFloor();
-        datasetRevisions = datasetRevisions.plus(name, DatasetRevisions.computeNextRevision(base, name, numberFloor));
+        long revision = DatasetRevisions.computeNextRevision(base, name, numberFloor);
+        datasetRevisions = datasetRevisions.plus(name, revision);
+        return revision;
     }
 
     /** Stores {@code dataset}, and removes the files that only its retired versions needed. */
@@ -280,6 +282,7 @@ public final class CatalogEditor {
                         dataset.lastVersionNumber(), dataset.input().lastFileId()));
         dataset.input().files().forEach(this::removeFileBlobs);
         dataset.versions().forEach(this::removeVersionBlobs);
+        dataset.input().edits().edits().forEach(edit -> removeBlob(edit.fileName()));
     }
 
     /** Stores {@code blob} without the replicas on nodes that are not members. A new one may raise {@link Catalog#minReplicaCount}. */

@@ -29,6 +29,8 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(DatasetCommands.SetRetention.class),
     @JsonSubTypes.Type(DatasetCommands.RollBack.class),
     @JsonSubTypes.Type(DatasetCommands.RemoveFile.class),
+    @JsonSubTypes.Type(EditCommands.CommitDeletion.class),
+    @JsonSubTypes.Type(EditCommands.AcknowledgeEdits.class),
     @JsonSubTypes.Type(ScheduleCommands.SetSchedule.class),
     @JsonSubTypes.Type(ScheduleCommands.DeleteSchedule.class),
     @JsonSubTypes.Type(ScheduleCommands.AdvanceSchedule.class),

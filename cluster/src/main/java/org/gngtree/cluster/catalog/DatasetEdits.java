@@ -2,7 +2,6 @@ package org.gngtree.cluster.catalog;
 
 import java.util.List;
 import java.util.SortedMap;
-import org.gngtree.api.FileIdentity;
 import org.pcollections.TreePMap;
 
 /**
@@ -13,7 +12,7 @@ import org.pcollections.TreePMap;
  * @param editedFiles the imported files that have deleted rows, by id, as they were imported. They outlive their chunks, so that no
  *     repeated import restores the rows
  */
-public record DatasetEdits(List<Edit> edits, long acknowledgedRevision, SortedMap<Long, FileIdentity> editedFiles) {
+public record DatasetEdits(List<Edit> edits, long acknowledgedRevision, SortedMap<Long, EditedFile> editedFiles) {
     static final DatasetEdits NONE = new DatasetEdits(List.of(), 0, TreePMap.empty());
 
     public DatasetEdits {
@@ -32,5 +31,35 @@ public record DatasetEdits(List<Edit> edits, long acknowledgedRevision, SortedMa
                 .takeWhile(edit -> edit.revision() > excludedRevision)
                 .toList()
                 .reversed();
+    }
+
+    /** Returns whether a node may still answer without an edit up to {@code revision}. */
+    public boolean hasPendingEdit(long revision) {
+        return !listEdits(acknowledgedRevision, revision).isEmpty();
+    }
+
+    DatasetEdits withEdits(List<Edit> newEdits) {
+        return new DatasetEdits(newEdits, acknowledgedRevision, editedFiles);
+    }
+
+    DatasetEdits withAcknowledgement(long revision) {
+        return new DatasetEdits(edits, Math.max(acknowledgedRevision, revision), editedFiles);
+    }
+
+    /** Records {@code file} unless it has earlier deletions. */
+    DatasetEdits withEditedFile(InputFile file) {
+        return editedFiles.containsKey(file.id()) ? this : putFile(EditedFile.fromFile(file));
+    }
+
+    DatasetEdits dropFileName(long fileId) {
+        EditedFile file = editedFiles.get(fileId);
+        return file == null ? this : putFile(file.dropName());
+    }
+
+    private DatasetEdits putFile(EditedFile file) {
+        return new DatasetEdits(
+                edits,
+                acknowledgedRevision,
+                TreePMap.fromSortedMap(editedFiles).plus(file.identity().id(), file));
     }
 }

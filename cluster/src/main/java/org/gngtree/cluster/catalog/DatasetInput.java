@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.FileIdentity;
+import org.gngtree.api.ImportedFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +38,20 @@ public record DatasetInput(
         edits = Objects.requireNonNullElse(edits, DatasetEdits.NONE);
     }
 
-    /** Returns the present and the removed files in id order. */
+    /** Returns the present and the removed files in id order. One with deleted rows never counts as removed. */
     public List<FileIdentity> listIdentities() {
         SortedMap<Long, FileIdentity> identities = new TreeMap<>();
         files.forEach(file -> identities.put(file.id(), file.toIdentity()));
         removedFiles.forEach(file -> identities.put(file.id(), file));
+        edits.editedFiles().forEach((id, file) -> identities.put(id, file.identity()));
         return List.copyOf(identities.values());
+    }
+
+    /** Returns the public view of {@link #files}. */
+    public List<ImportedFile> describeFiles() {
+        return files.stream()
+                .map(file -> file.toStatus(edits.editedFiles().get(file.id())))
+                .toList();
     }
 
     /** Returns the chunks of the files that build {@code buildId} reads, or would read if it were submitted next, with all deletions. */
@@ -93,11 +102,16 @@ public record DatasetInput(
 
     /** Hides those of {@code fileIds} that are not removed already from the builds from {@code endBuildId} on. */
     DatasetInput removeFiles(Set<Long> fileIds, long endBuildId) {
-        return withFiles(files.stream()
-                .map(file -> fileIds.contains(file.id()) && file.endBuildId() == null
-                        ? file.withEndBuildId(endBuildId)
-                        : file)
-                .toList());
+        DatasetEdits changed = edits;
+        for (long fileId : fileIds) {
+            changed = changed.dropFileName(fileId);
+        }
+        return withEdits(changed)
+                .withFiles(files.stream()
+                        .map(file -> fileIds.contains(file.id()) && file.endBuildId() == null
+                                ? file.withEndBuildId(endBuildId)
+                                : file)
+                        .toList());
     }
 
     DatasetInput recordRemovals(Set<Long> fileIds) {
@@ -129,6 +143,10 @@ public record DatasetInput(
                 removedFiles,
                 declaredSchema,
                 edits);
+    }
+
+    DatasetInput withEdits(DatasetEdits newEdits) {
+        return new DatasetInput(files, nextRowId, lastFileId, schemas, removedFiles, declaredSchema, newEdits);
     }
 
     DatasetInput withFiles(List<InputFile> newFiles) {

@@ -90,6 +90,12 @@ final class FileAdmission {
                     file.name() + ": dataset '" + source.dataset() + "' holds " + versions.size()
                             + " files with this path, so --replace is ambiguous; use 'gngtree dataset remove-file --id'"
                             + " and --allow-duplicates");
+        } else if (input.edits().editedFiles().containsKey(held.id())) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    file.name()
+                            + ": --replace could restore the rows that were deleted from the file with this path; if the new contents lack them, run 'gngtree dataset remove-file "
+                            + source.dataset() + " --id " + held.id() + "' and import it again");
         } else if (replacedFileIds.add(held.id())) {
             matchedFiles.add(new MatchedFile(file.name(), MatchedFile.Outcome.REPLACED, held.id()));
         }

@@ -56,6 +56,10 @@ public record InputFile(
         return new FileIdentity(id, name, endBuildId != null, fingerprint, checksums, vectorDigest, columnDigest);
     }
 
+    InputFile withChunks(List<Chunk> newChunks) {
+        return new InputFile(id, name, fingerprint, newChunks, firstBuildId, endBuildId, vectorDigest, columnDigest);
+    }
+
     InputFile withEndBuildId(long buildId) {
         return new InputFile(id, name, fingerprint, chunks, firstBuildId, buildId, vectorDigest, columnDigest);
     }
@@ -65,9 +69,17 @@ public record InputFile(
         return new FileIdentity(id, name, true, fingerprint, toIdentity().chunks(), vectorDigest, columnDigest);
     }
 
-    /** Returns the public view of this file. */
-    public ImportedFile toStatus() {
+    /** Returns the public view of this file. {@code edited} is null unless it has deleted rows. */
+    ImportedFile toStatus(@Nullable EditedFile edited) {
+        long rowCount = edited == null ? countRows() : edited.identity().countRows();
         return new ImportedFile(
-                id, name, chunks.getFirst().firstId(), countRows(), hasLabels(), endBuildId != null, fingerprint);
+                id,
+                name,
+                edited == null ? chunks.getFirst().firstId() : edited.firstRowId(),
+                rowCount,
+                hasLabels(),
+                endBuildId != null,
+                fingerprint,
+                rowCount - countLiveRows());
     }
 }

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 
@@ -12,19 +13,23 @@ import org.gngtree.api.ErrorCode;
 public record SnapshotKey(BuildKey build, long revision, long editRevision) {
     public static final long NO_EDIT = 0;
 
-    /** Throws a retryable error, which moves the call to another replica, unless {@code catalog} has every edit of this snapshot. */
-    public void checkEditsKnown(Catalog catalog) {
+    /** Returns the edits that hide rows of the build, or throws a retryable error unless {@code catalog} has all of them. */
+    public List<Edit> requireEdits(Catalog catalog) {
         if (editRevision == NO_EDIT) {
-            return;
+            return List.of();
         }
         Build known = catalog.builds().get(build.id());
-        long knownRevision = known == null
-                ? 0
-                : catalog.getDatasetRevision(known.specification().dataset());
-        if (knownRevision < editRevision) {
+        Dataset dataset = known == null
+                ? null
+                : catalog.datasets().get(known.specification().dataset());
+        List<Edit> edits = known == null || dataset == null
+                ? List.of()
+                : dataset.input().edits().listEdits(known.specification().resolveRevision(), editRevision);
+        if (edits.isEmpty() || edits.getLast().revision() != editRevision) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
-                    "the search needs revision " + revision + ", but the worker knows revision " + knownRevision);
+                    "the search needs the deletion of revision " + editRevision + ", which the worker's catalog lacks");
         }
+        return edits;
     }
 }

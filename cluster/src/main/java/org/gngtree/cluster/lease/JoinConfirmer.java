@@ -15,8 +15,10 @@ import org.gngtree.cluster.runtime.Tasks;
 public final class JoinConfirmer {
     public static final Duration INTERVAL = Duration.ofSeconds(5);
 
-    private static final RpcMethod<HistoryPosition, Boolean> APPLY = RpcMethod.define(
+    /** The reply is true once the node has durably applied the position. */
+    static final RpcMethod<HistoryPosition, Boolean> APPLY = RpcMethod.define(
             "lease.apply", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), HistoryPosition.class, Boolean.class);
+
     private static final int CALL_CONCURRENCY = 256;
 
     private JoinConfirmer() {}

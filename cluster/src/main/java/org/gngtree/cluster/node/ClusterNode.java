@@ -15,6 +15,8 @@ import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.deletion.DeletionService;
+import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.lease.LeaseRenewer;
@@ -81,6 +83,7 @@ public final class ClusterNode {
     private final VersionLoader versionLoader;
     private final RowServices rows;
     private final EditCache edits;
+    private final DeletionMasks deletionMasks;
     private final RowPreloader rowPreloader;
     private final RowFileRefiller refiller;
     private final CellFileRefiller cellRefiller;
@@ -113,6 +116,7 @@ public final class ClusterNode {
         BlobReplicator replicator = new BlobReplicator(node, transfer);
         ManifestCache manifests = new ManifestCache(node, store, transfer);
         edits = new EditCache(node, transfer);
+        deletionMasks = new DeletionMasks(node, edits);
         ShardRoles shardRoles = new ShardRoles(node);
         rows = new RowServices(node, disk, store);
         ShardCache shards = new ShardCache(node, store, shardRoles, rows::createCodeFile);
@@ -146,7 +150,7 @@ public final class ClusterNode {
         new SurvivingRows(node, store, transfer, shards, conversions).registerHandlers();
         new ChunkRestorer(node, store).registerHandlers();
 
-        new SearchService(node, store, edits, shards, manifests, rows).registerHandlers();
+        new SearchService(node, store, edits, deletionMasks, shards, manifests, rows).registerHandlers();
         ManifestRebuilder.registerHandler(node, shards);
         ClusterClock.registerHandler(node);
         new ThroughputProbe(node.scheduler(), node.peers(), node.settings().transferBytes())
@@ -165,6 +169,7 @@ public final class ClusterNode {
                         new VersionVerifier(node, store, edits, manifests, rows.getInputRows()),
                         versionLoader,
                         new TreeBrowser(node, catalogReader, manifests, shards)),
+                new NodeDeletionApi(node, new DeletionService(node, store, replicator, edits)),
                 new NodeUpgradeApi(node),
                 new NodeBuildApi(node, readLease, profiler),
                 new NodeScheduleApi(node),
@@ -220,6 +225,7 @@ public final class ClusterNode {
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
             if (coordinator == null) {
                 startMaintenance("Recording versions", rows::recordVersions);
+                startMaintenance("Discarding masks", deletionMasks::discardOldMasks);
                 startMaintenance("Closing files", rows::closeStaleFiles);
                 startMaintenance("Refilling row files", refiller::refillRowFiles);
                 startMaintenance("Refilling cell files", cellRefiller::refillCellFiles);

@@ -15,6 +15,7 @@ import org.gngtree.cluster.build.ShardRebuilder;
 import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.ingest.ImportSupervisor;
+import org.gngtree.cluster.lease.EditAcknowledger;
 import org.gngtree.cluster.lease.JoinConfirmer;
 import org.gngtree.cluster.lease.LeaseGrantor;
 import org.gngtree.cluster.membership.Heartbeat;
@@ -82,6 +83,9 @@ final class Coordinator {
         LeaseGrantor grantor =
                 new LeaseGrantor(node, () -> requireLeadership().awaitReadBarrier(), stateMachine::getCatalog);
         registerLeaderHandler(LeaseGrantor.GRANT, (_, _) -> grantor.grantLease());
+        registerLeaderHandler(
+                EditAcknowledger.AWAIT,
+                (leadership, request) -> EditAcknowledger.awaitAcknowledgement(node, leadership, request));
         registerLeaderHandler(LeaderMethods.SYNC, Leadership::handleSync);
         registerLeaderHandler(LeaderMethods.CONFIRM_RECEIPT, Leadership::confirmReceipt);
         registerLeaderHandler(LeaderMethods.REGISTER, Leadership::registerNode);
@@ -216,6 +220,7 @@ final class Coordinator {
                     AgeHistory.INTERVAL,
                     () -> leadership.commitCommand(new AgeHistory()));
         });
+        new EditAcknowledger(node, leadership).start();
         node.scheduler().startThread(() -> RevisionAnnouncer.announceRevisions(node, leadership));
         node.scheduler().startThread(new BuildQueue(buildServices, leadership, repair)::runBuilds);
     }

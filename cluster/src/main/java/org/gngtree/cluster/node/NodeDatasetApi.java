@@ -8,7 +8,6 @@ import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.DatasetCommands;
-import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.monitor.TreeBrowser;
@@ -87,9 +86,7 @@ final class NodeDatasetApi implements DatasetApi {
 
     @Override
     public List<ImportedFile> listFiles(String dataset) {
-        return catalogClient.readLatest().requireDataset(dataset).input().files().stream()
-                .map(InputFile::toStatus)
-                .toList();
+        return catalogClient.readLatest().requireDataset(dataset).input().describeFiles();
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.gngtree.cluster.storage;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Chunk;
@@ -40,6 +41,19 @@ public record InputChecksum(long rowChecksum, long chunkChecksum, long attribute
             chunkSum += Hashes.combine(hash, rows.getIds()[row] - firstId) * getWeight(firstId);
         }
         return new InputChecksum(rowSum, chunkSum, 0);
+    }
+
+    /** Returns what those of {@code rows} that pass {@code idFilter} add to the content hash of a chunk that starts at {@code firstId}. */
+    public static long sumContents(long firstId, RowBlock rows, LongPredicate idFilter) {
+        int dimension = rows.getDimension();
+        long sum = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (idFilter.test(rows.getId(row))) {
+                sum += Hashes.combine(
+                        Hashes.hashRow(rows.getValues(), row * dimension, dimension), rows.getId(row) - firstId);
+            }
+        }
+        return sum;
     }
 
     public InputChecksum addChecksum(InputChecksum other) {

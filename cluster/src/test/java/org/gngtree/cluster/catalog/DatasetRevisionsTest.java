@@ -94,10 +94,8 @@ class DatasetRevisionsTest {
         SnapshotKey edited = new SnapshotKey(key.build(), 2, 2);
 
         assertThat(key.revision()).isEqualTo(2);
-        key.checkEditsKnown(Catalog.EMPTY);
-        edited.checkEditsKnown(fixture.getCatalog());
-        assertThatThrownBy(() -> edited.checkEditsKnown(lagging))
-                .hasMessageContaining("needs revision 2, but the worker knows revision 1");
+        assertThat(key.requireEdits(Catalog.EMPTY)).isEmpty();
+        assertThatThrownBy(() -> edited.requireEdits(lagging)).hasMessageContaining("needs the deletion of revision 2");
     }
 
     private static Catalog applyEntry(Catalog catalog, int formatVersion, Command command) {

@@ -62,7 +62,7 @@ class FileAdmissionTest {
                 .containsExactly(new MatchedFile("a.csv", SKIPPED, 1), new MatchedFile("copy", SKIPPED, 2));
         assertThat(listPresentFiles()).containsExactly("1 a.csv", "2 b", "3 c");
         assertThat(getInput().files())
-                .extracting(file -> file.toStatus().firstId())
+                .extracting(file -> file.toStatus(null).firstId())
                 .containsExactly(0L, 4L, 6L);
     }
 

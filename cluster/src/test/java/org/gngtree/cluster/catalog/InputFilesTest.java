@@ -27,7 +27,7 @@ class InputFilesTest {
         removeFile(3);
         fixture.importFiles(false, "c");
 
-        assertThat(getInput().files().stream().map(InputFile::toStatus))
+        assertThat(getInput().describeFiles())
                 .containsExactly(
                         new ImportedFile(1, "a", 0, 20, true, false, null),
                         new ImportedFile(2, "b", 20, 10, true, false, null),
@@ -63,7 +63,7 @@ class InputFilesTest {
         fixture.commitBuild();
 
         assertThat(listFirstIds(firstId)).hasSize(4);
-        assertThat(getInput().files().getFirst().toStatus().removed()).isTrue();
+        assertThat(getInput().files().getFirst().toStatus(null).removed()).isTrue();
 
         fixture.commitBuild();
 

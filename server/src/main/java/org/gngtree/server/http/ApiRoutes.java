@@ -12,6 +12,7 @@ final class ApiRoutes {
         return Stream.of(
                         ImportRoutes.createRoutes(api),
                         DatasetRoutes.createRoutes(api),
+                        DeletionRoutes.createRoutes(api),
                         BuildRoutes.createRoutes(api),
                         ScheduleRoutes.createRoutes(api),
                         QueryRoutes.createRoutes(api),

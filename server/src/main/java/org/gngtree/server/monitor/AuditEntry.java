@@ -8,6 +8,7 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ScheduleStatus;
@@ -59,6 +60,13 @@ public record AuditEntry(
                             list.candidates().size());
                 case BuildStatus build -> new Result(build.id(), null, build.dataset(), build.version(), null);
                 case ImportSession session -> new Result(null, session.id(), null, null, null);
+                case Deletion deletion ->
+                    new Result(
+                            null,
+                            null,
+                            deletion.dataset(),
+                            null,
+                            deletion.state() == Deletion.State.DRY_RUN ? null : deletion.deletedRowCount());
                 case DatasetStatus dataset -> new Result(null, null, dataset.name(), null, null);
                 case ScheduleStatus schedule -> new Result(null, null, schedule.dataset(), null, null);
                 case VerifyReport report -> new Result(null, null, null, report.version(), null);

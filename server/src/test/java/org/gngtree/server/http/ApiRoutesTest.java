@@ -63,7 +63,9 @@ class ApiRoutesTest {
                     PUT /v1/datasets/d/schedule | {"cron":"0 2 * * *","build":{"seed":2}} | 200 | setSchedule["d",{"cron":"0 2 * * *","build":{"seed":2}},"key"]
                     GET /v1/datasets/d/schedule | '' | 200 | getSchedule["d"]
                     DELETE /v1/datasets/d/schedule | '' | 204 | deleteSchedule["d","key"]
-                    GET /v1/cluster/upgrade | '' | 200 | getUpgradeStatus
+                    POST /v1/datasets/d/deletions | {"filter":{"a":{"eq":1}},"dry_run":true} | 202 | submitDeletion["d",{"filter":{"a":{"eq":1}},"dry_run":true},"key"]
+            GET /v1/datasets/d/deletions/4 | '' | 200 | getDeletion["d",4]
+            GET /v1/cluster/upgrade | '' | 200 | getUpgradeStatus
                     POST /v1/cluster/finalize-upgrade | '' | 200 | finalizeUpgrade["key"]
                     GET /v1/schedules | '' | 200 | listSchedules
                     POST /v1/datasets/d/builds | {"seed":2,"leaf_size":8} | 202 | submitBuild["d",{"seed":2,"leaf_size":8},"key"]

@@ -15,7 +15,7 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 
 /**
- * Keeps destructive faults within what the cluster promises to survive: one intact replica of each input chunk, label file and
+ * Keeps destructive faults within what the cluster promises to survive: one intact replica of each input chunk, label file, edit file and
  * manifest remains. Shards and checkpoints can be recomputed, so any number of their replicas may be lost. A chunk may
  * lose all replicas if a version has all its rows. No row file or index file may then be lost until the chunk is restored.
  */
@@ -38,6 +38,7 @@ final class DataLossGuard {
         for (String name : fileNames) {
             if (!BlobKind.CHUNK.matchesName(name)
                     && !BlobKind.LABELS.matchesName(name)
+                    && !BlobKind.EDIT.matchesName(name)
                     && !BlobKind.MANIFEST.matchesName(name)) {
                 continue;
             }
@@ -64,6 +65,7 @@ final class DataLossGuard {
                 .flatMap(dataset -> dataset.versions().stream())
                 .filter(cluster::hasAllRowFiles)
                 .flatMap(version -> catalog.getInput(version.buildId()).stream())
+                .filter(chunk -> chunk.deletions().isEmpty())
                 .map(Chunk::blobName)
                 .toList();
     }

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query.input;
 
+import java.util.Arrays;
 import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
@@ -11,6 +12,7 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.PartialChunks;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.ColumnLookup;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.query.FilterParser;
@@ -40,8 +42,8 @@ public final class RowFetcher {
         this.columns = columns;
     }
 
-    public static void registerHandler(NodeContext node, BlobStore store) {
-        node.rpc().registerHandler(READ_ROW, request -> readRow(node, store, request));
+    public static void registerHandler(NodeContext node, BlobStore store, EditCache edits) {
+        node.rpc().registerHandler(READ_ROW, request -> readRow(node, store, edits, request));
     }
 
     public StoredRow fetchRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
@@ -87,9 +89,12 @@ public final class RowFetcher {
                         .replicas());
     }
 
-    /** Returns a row without values if the id lies in a gap of the chunk. */
-    private static StoredRow readRow(NodeContext node, BlobStore store, RowRequest request) {
+    /** Returns a row without values if the row is deleted, or the id lies in a gap of the chunk. */
+    private static StoredRow readRow(NodeContext node, BlobStore store, EditCache edits, RowRequest request) {
         Chunk chunk = request.chunk();
+        if (Arrays.binarySearch(edits.listDeletedIds(chunk), request.id()) >= 0) {
+            return new StoredRow(request.id(), new float[0], request.generation(), request.revision());
+        }
         String name = ChunkCopies.selectFileName(node.getCatalog(), store, chunk.blobName());
         int offset = Math.toIntExact(request.id() - chunk.firstId());
         float[] values = store.readBlob(name, Scheduler.WorkClass.DISK, source -> {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
+import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.RevisionAnnouncer;
@@ -50,6 +51,7 @@ public final class SearchService {
             NodeContext node,
             BlobStore store,
             EditCache edits,
+            DeletionMasks deletionMasks,
             ShardCache shards,
             ManifestCache manifests,
             RowServices rowServices) {
@@ -57,7 +59,7 @@ public final class SearchService {
         this.node = node;
         this.store = store;
         this.edits = edits;
-        services = new WorkerSearch.Services(node, shards, rowServices, new FilterMasks(node));
+        services = new WorkerSearch.Services(node, shards, rowServices, deletionMasks, new FilterMasks(node));
         admission = new ReplyAdmission(node.memory(), node.rpc());
     }
 
@@ -69,7 +71,7 @@ public final class SearchService {
         node.rpc().registerAsyncHandler(SearchMethods.CHECK_PROGRESS, runningRequests::checkProgress);
         node.rpc().registerAsyncHandler(SearchMethods.CANCEL_SEARCH, runningRequests::cancelRequest);
         InputScan.registerHandler(node, store, edits);
-        RowFetcher.registerHandler(node, store);
+        RowFetcher.registerHandler(node, store, edits);
         RevisionAnnouncer.registerHandler(node);
     }
 
@@ -85,7 +87,7 @@ public final class SearchService {
 
     private CompletableFuture<SearchReply> startSearch(
             SearchRequest request, RpcMethod<SearchRequest, SearchReply> method, ToLongFunction<Query> hitLimit) {
-        request.snapshot().checkEditsKnown(node.getCatalog());
+
         RpcMethod.Purpose purpose = method.purpose();
         long startNanoTime = node.scheduler().getNanoTime();
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;

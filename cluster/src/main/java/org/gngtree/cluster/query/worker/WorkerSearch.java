@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.SearchRequest;
 import org.gngtree.cluster.query.ShardQuery;
@@ -68,8 +70,9 @@ final class WorkerSearch {
         }
         return acquireShards()
                 .thenCompose(leases -> CompletableFuture.completedFuture(leases)
-                        .thenCompose(_ -> services.filterMasks.applyFilter(
-                                request, leases, Map.of(), () -> job.expectProgressWithin(LOAD_TIMEOUT)))
+                        .thenCompose(this::loadDeletionMasks)
+                        .thenCompose(masks -> services.filterMasks.applyFilter(
+                                request, leases, masks, () -> job.expectProgressWithin(LOAD_TIMEOUT)))
                         .thenCompose(masks -> searchShards(leases, masks))
                         .whenComplete((_, _) -> leases.values().forEach(ShardCache.Lease::close)))
                 .thenCompose(_ -> startSearch());
@@ -90,6 +93,30 @@ final class WorkerSearch {
         return services.shards
                 .acquireShard(request.getBuild().getIndexName(shard))
                 .thenApply(lease -> new TreeMap<>(Map.of(shard, lease)));
+    }
+
+    /** Returns the masks of those of {@code leases} that have deleted rows. Cached masks need no other thread. */
+    private CompletableFuture<Map<ShardIndex, RowMask>> loadDeletionMasks(SortedMap<Integer, ShardCache.Lease> leases) {
+        Map<ShardIndex, RowMask> masks = new HashMap<>();
+        SortedMap<Integer, ShardIndex> uncachedShards = new TreeMap<>();
+        leases.forEach((shard, lease) -> services.deletionMasks
+                .findMask(request.snapshot(), shard)
+                .ifPresentOrElse(
+                        mask -> masks.compute(lease.getShard(), (_, _) -> mask.liveRows()),
+                        () -> uncachedShards.put(shard, lease.getShard())));
+        if (uncachedShards.isEmpty()) {
+            return CompletableFuture.completedFuture(masks);
+        }
+        job.expectProgressWithin(LOAD_TIMEOUT);
+        return services.node.tasks().forkTask(() -> {
+            uncachedShards.forEach((shard, index) -> {
+                RowMask liveRows = services.deletionMasks
+                        .loadMask(request.snapshot(), shard, index)
+                        .liveRows();
+                masks.compute(index, (_, _) -> liveRows);
+            });
+            return masks;
+        });
     }
 
     private CompletableFuture<Boolean> searchShards(
@@ -170,7 +197,12 @@ final class WorkerSearch {
     }
 
     /** What all searches of a worker share. */
-    record Services(NodeContext node, ShardCache shards, RowServices rows, FilterMasks filterMasks) {}
+    record Services(
+            NodeContext node,
+            ShardCache shards,
+            RowServices rows,
+            DeletionMasks deletionMasks,
+            FilterMasks filterMasks) {}
 
     /**
      * How a request is run.

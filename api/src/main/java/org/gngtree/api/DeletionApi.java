@@ -1,0 +1,15 @@
+package org.gngtree.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** The operations that delete single rows. The contract of {@link ClusterApi} applies. */
+public interface DeletionApi {
+    /**
+     * {@code POST /v1/datasets/{name}/deletions}: hides the rows that match a filter in every version, and omits them from later builds. It
+     * covers every import that was acknowledged before the call, and waits a few seconds for {@link Deletion.State#COMPLETE}.
+     */
+    Deletion submitDeletion(String dataset, DeletionRequest request, @Nullable String idempotencyKey);
+
+    /** {@code GET /v1/datasets/{name}/deletions/{revision}}. */
+    Deletion getDeletion(String dataset, long revision);
+}

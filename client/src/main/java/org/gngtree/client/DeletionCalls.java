@@ -1,0 +1,41 @@
+package org.gngtree.client;
+
+import java.util.concurrent.TimeUnit;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.DeletionApi;
+import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.Filter;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link DeletionApi} over HTTP, as a part of {@link GngTreeClient}. */
+public sealed interface DeletionCalls extends DeletionApi permits GngTreeClient {
+    ClusterConnection getConnection();
+
+    /** Deletes the rows that match {@code filter}, and returns once no request can see them. */
+    default Deletion deleteRows(String dataset, Filter filter) throws InterruptedException {
+        return awaitDeletion(submitDeletion(dataset, new DeletionRequest(filter, null), null));
+    }
+
+    /** Polls until {@code submitted} is no longer pending, which takes over two minutes while a node is unreachable. */
+    default Deletion awaitDeletion(Deletion submitted) throws InterruptedException {
+        Deletion deletion = submitted;
+        while (deletion.state() == Deletion.State.PENDING) {
+            TimeUnit.SECONDS.sleep(1);
+            deletion = getDeletion(deletion.dataset(), deletion.revision());
+        }
+        return deletion;
+    }
+
+    @Override
+    default Deletion submitDeletion(String dataset, DeletionRequest request, @Nullable String idempotencyKey) {
+        ApiCall call = ApiCall.createForDataset("POST", dataset, "/deletions").withJson(request);
+        return getConnection()
+                .fetchRecord(call.withIdempotencyKey(idempotencyKey).markLongRunning(), Deletion.class);
+    }
+
+    @Override
+    default Deletion getDeletion(String dataset, long revision) {
+        return getConnection()
+                .fetchRecord(ApiCall.createForDataset("GET", dataset, "/deletions/" + revision), Deletion.class);
+    }
+}

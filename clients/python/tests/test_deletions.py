@@ -1,0 +1,34 @@
+"""Deletions of rows."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from gngtree import ApiError, Deletion, NotFoundError
+from gngtree._deletions import delete_rows
+
+PERSON_FILTER = {"person": {"eq": "a"}}
+
+
+def test_deleted_rows_leave_searches_and_row_reads(client, new_dataset):
+    revision = new_dataset.import_rows([[0.5], [1.5], [2.5]], attributes={"person": ["a", "b", "a"]}).revision
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert new_dataset.delete_rows(PERSON_FILTER, dry_run=True) == Deletion(revision, 2)
+    with pytest.raises(ApiError, match="filter is empty"):
+        new_dataset.delete_rows({})
+    assert new_dataset.delete_rows(PERSON_FILTER) == Deletion(revision + 1, 2)
+
+    assert new_dataset.search([0], 2).ids.tolist() == [1, -1]
+    assert new_dataset.list_files()[0].deleted_row_count == 2
+    with pytest.raises(NotFoundError):
+        new_dataset.get_row(0)
+
+
+def test_pending_deletion_is_polled(monkeypatch):
+    monkeypatch.setattr("gngtree._deletions._POLL_SECONDS", 0)
+    replies = [{"revision": 4, "deleted_row_count": 2, "state": state} for state in ("pending", "pending", "complete")]
+    caller = Mock(execute_request=Mock(side_effect=replies))
+
+    assert delete_rows(caller, "/datasets/d", PERSON_FILTER, dry_run=False) == Deletion(4, 2)
+    assert [call.args[0].path for call in caller.execute_request.call_args_list[1:]] == ["/datasets/d/deletions/4"] * 2

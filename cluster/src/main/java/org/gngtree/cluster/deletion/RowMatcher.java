@@ -1,0 +1,223 @@
+package org.gngtree.cluster.deletion;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.edit.IdSet;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.attributes.ColumnFile;
+import org.gngtree.core.attributes.Condition;
+import org.gngtree.core.attributes.FilterTable;
+import org.gngtree.core.attributes.RowFilter;
+import org.gngtree.core.data.ChunkIds;
+import org.gngtree.core.shard.ChunkFile;
+
+/**
+ * Finds the rows of a deletion in two steps, because the two files of a chunk have different replicas: a replica of the column file
+ * evaluates the filter, and a replica of the rows sums the checksums of the live matches. Thread-safe.
+ */
+final class RowMatcher {
+    private static final RpcMethod<FilterRequest, FilterReply> FILTER = RpcMethod.define(
+            "deletion.filter",
+            RpcMethod.Purpose.LARGE_QUERY,
+            RpcMethod.LONG_TIMEOUT,
+            FilterRequest.class,
+            FilterReply.class);
+    private static final RpcMethod<SumRequest, SumReply> SUM = RpcMethod.define(
+            "deletion.sum", RpcMethod.Purpose.LARGE_QUERY, RpcMethod.LONG_TIMEOUT, SumRequest.class, SumReply.class);
+
+    /** Matches that are closer than this are read together with the rows between them. */
+    private static final int MAX_SKIPPED_BYTES = 128 << 10;
+
+    /** The ids of a chunk in a few arrays, per row. */
+    private static final int BYTES_PER_ROW = 32;
+
+    /** A piece of a column, or a block of rows. */
+    private static final int BUFFER_BYTES = 4 << 20;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final EditCache edits;
+
+    RowMatcher(NodeContext node, BlobStore store, EditCache edits) {
+        this.node = node;
+        this.store = store;
+        this.edits = edits;
+        node.rpc().registerHandler(FILTER, this::filterLocalChunks);
+        node.rpc().registerHandler(SUM, this::sumLocalChunks);
+    }
+
+    /** Returns the encoded {@link IdSet} of the stored rows that pass {@code filter}, by the name of each of {@code chunks} that has one. */
+    Map<String, byte[]> filterChunks(Catalog catalog, List<Chunk> chunks, RowFilter filter) {
+        byte[] encodedFilter = filter.toBytes();
+        Map<String, byte[]> idsByChunk = new HashMap<>();
+        this.<Chunk, FilterReply>createScatter(
+                        catalog,
+                        chunk -> Objects.requireNonNullElse(chunk.labelBlobName(), chunk.blobName()),
+                        (worker, group) ->
+                                node.peers().callNode(worker, FILTER, new FilterRequest(encodedFilter, group)))
+                .streamReplies(chunks, reply -> idsByChunk.putAll(reply.idsByChunk));
+        return idsByChunk;
+    }
+
+    /** Returns the live rows among {@code selections}, for each chunk that has one. */
+    List<LiveMatch> sumRows(Catalog catalog, int dimension, List<Selection> selections) {
+        List<LiveMatch> matches = new ArrayList<>();
+        this.<Selection, SumReply>createScatter(
+                        catalog,
+                        selection -> selection.chunk.blobName(),
+                        (worker, group) -> node.peers().callNode(worker, SUM, new SumRequest(dimension, group)))
+                .streamReplies(selections, reply -> matches.addAll(reply.matches));
+        return matches;
+    }
+
+    private <I, R> Scatter<I, R> createScatter(
+            Catalog catalog, Function<I, String> fileFunction, BiFunction<String, List<I>, R> call) {
+        return new Scatter<>(
+                        node.scheduler(),
+                        HedgePolicy.LARGE_QUERY,
+                        item -> node.peers()
+                                .orderByHealth(catalog.requireBlob(fileFunction.apply(item))
+                                        .replicas()),
+                        call)
+                .describeItemsWith(item -> "input file " + fileFunction.apply(item));
+    }
+
+    private FilterReply filterLocalChunks(FilterRequest request) {
+        RowFilter filter = RowFilter.fromBytes(request.filter);
+        Map<String, byte[]> idsByChunk = new ConcurrentSkipListMap<>();
+        node.tasks().mapParallel(request.chunks, node.scheduler().getCoreCount(), chunk -> {
+            try (var _ = reserveMemory(chunk)) {
+                long[] ids = filterChunk(chunk, filter);
+                if (ids.length > 0) {
+                    idsByChunk.put(chunk.blobName(), IdSet.fromIds(ids).toBytes());
+                }
+                return true;
+            }
+        });
+        return new FilterReply(idsByChunk);
+    }
+
+    private long[] filterChunk(Chunk chunk, RowFilter filter) {
+        String columnName = chunk.labelBlobName();
+        String name = Objects.requireNonNullElse(columnName, chunk.blobName());
+        return store.readBlob(name, Scheduler.WorkClass.DISK, source -> {
+            ColumnFile columns = columnName == null ? null : new ColumnFile(source, name);
+            ChunkIds ids = columns == null ? ChunkFile.open(source, name).getIds() : columns.getIds();
+            return filter.selectRows(columns == null ? new NullColumns(chunk.rowCount()) : columns).stream()
+                    .mapToLong(row -> chunk.firstId() + ids.getOffset(row))
+                    .toArray();
+        });
+    }
+
+    private SumReply sumLocalChunks(SumRequest request) {
+        return new SumReply(node
+                .tasks()
+                .mapParallel(request.selections, node.scheduler().getCoreCount(), selection -> {
+                    long[] deletedIds = edits.listDeletedIds(selection.chunk);
+                    try (var _ = reserveMemory(selection.chunk)) {
+                        return ChunkReader.readChunk(
+                                store,
+                                selection.chunk,
+                                deletedIds,
+                                request.dimension,
+                                Scheduler.WorkClass.DISK,
+                                reader -> sumLiveRows(reader, selection, request.dimension));
+                    }
+                })
+                .stream()
+                .flatMap(Optional::stream)
+                .toList());
+    }
+
+    private static Optional<LiveMatch> sumLiveRows(ChunkReader reader, Selection selection, int dimension)
+            throws IOException {
+        Chunk chunk = selection.chunk;
+        IdSet selectedIds = IdSet.fromBytes(selection.ids);
+        ChunkIds liveIds = reader.getIds();
+        IntToLongFunction idFunction = row -> chunk.findFirstLiveId() + liveIds.getOffset(row);
+        BitSet rows = new BitSet();
+        IntStream.range(0, chunk.countLiveRows())
+                .filter(row -> selectedIds.containsId(idFunction.applyAsLong(row)))
+                .forEach(rows::set);
+        if (rows.isEmpty()) {
+            return Optional.empty();
+        }
+        LongAdder contentHash = new LongAdder();
+        int maxSkippedCount = MAX_SKIPPED_BYTES / (dimension * Float.BYTES);
+        for (int start = rows.nextSetBit(0), end; start >= 0; start = rows.nextSetBit(end)) {
+            end = rows.nextClearBit(start);
+            for (int next = rows.nextSetBit(end);
+                    next >= 0 && next - end <= maxSkippedCount;
+                    next = rows.nextSetBit(end)) {
+                end = rows.nextClearBit(next);
+            }
+            reader.forEachBlock(
+                    start,
+                    end - start,
+                    block -> contentHash.add(
+                            InputChecksum.sumContents(chunk.firstId(), block, selectedIds::containsId)));
+        }
+        int lastLiveRow = rows.previousClearBit(chunk.countLiveRows() - 1);
+        return Optional.of(new LiveMatch(
+                new EditCommands.MatchedRows(
+                        chunk.blobName(),
+                        chunk.countLiveRows(),
+                        rows.cardinality(),
+                        contentHash.sum(),
+                        lastLiveRow < 0 ? 0 : idFunction.applyAsLong(rows.nextClearBit(0)),
+                        lastLiveRow < 0 ? -1 : idFunction.applyAsLong(lastLiveRow)),
+                IdSet.fromIds(rows.stream().mapToLong(idFunction).toArray()).toBytes()));
+    }
+
+    private MemoryBudget.Reservation reserveMemory(Chunk chunk) {
+        return node.memory()
+                .reserveBytes(MemoryPool.BACKGROUND_SEARCHES, BUFFER_BYTES + (long) chunk.rowCount() * BYTES_PER_ROW);
+    }
+
+    /** The encoded {@link IdSet} of some stored rows of {@code chunk}. */
+    record Selection(Chunk chunk, byte[] ids) {}
+
+    /** The summary and the encoded {@link IdSet} of the live rows of a selection. */
+    record LiveMatch(EditCommands.MatchedRows rows, byte[] ids) {}
+
+    private record FilterRequest(byte[] filter, List<Chunk> chunks) {}
+
+    private record FilterReply(Map<String, byte[]> idsByChunk) {}
+
+    private record SumRequest(int dimension, List<Selection> selections) {}
+
+    private record SumReply(List<LiveMatch> matches) {}
+
+    /** The values of a chunk without a column file. */
+    private record NullColumns(int countRows) implements FilterTable {
+        @Override
+        public BitSet selectRows(Condition condition) {
+            return condition.selectValues(null, countRows);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package org.gngtree.cluster.lease;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.DatasetEdits;
+import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.catalog.HistoryPosition;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.membership.LeaderRequest;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, during one leader term, when no node can answer without a committed edit: a majority of the workers has applied it, and every
+ * other node has applied it too or has lost its {@link ReadLease} since. A new leader starts these waits again. Thread-safe.
+ */
+public final class EditAcknowledger {
+    /** The reply is true if the edits are acknowledged, and false after {@link #REPLY_DELAY}. */
+    public static final RpcMethod<LeaderRequest<AwaitRequest>, Boolean> AWAIT =
+            LeaderRequest.defineMethod("leader.await-edits", Duration.ofSeconds(10), AwaitRequest.class, Boolean.class);
+
+    private static final Duration REPLY_DELAY = Duration.ofSeconds(3);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    /** {@link ReadLease#DURATION} on a clock that is 10% fast. */
+    private static final Duration EXPIRY_DELAY =
+            ReadLease.DURATION.multipliedBy(11).dividedBy(10);
+
+    private final NodeContext node;
+    private final Leadership leadership;
+
+    /** The catalog revision that each node has confirmed. */
+    private final Map<String, Long> appliedRevisions = new ConcurrentHashMap<>();
+
+    private final Set<String> calledNodes = ConcurrentHashMap.newKeySet();
+
+    /** Oldest first. Only the thread of {@link #runRounds} uses it. */
+    private final List<Round> rounds = new ArrayList<>();
+
+    private volatile CompletableFuture<Boolean> nextEvent = new CompletableFuture<>();
+
+    public EditAcknowledger(NodeContext node, Leadership leadership) {
+        this.node = node;
+        this.leadership = leadership;
+    }
+
+    /** Acknowledges edits in the background until the leadership ends. */
+    public void start() {
+        node.scheduler().startThread(this::runRounds);
+        node.scheduler().startThread(() -> {
+            while (leadership.isCurrent()) {
+                Catalog catalog = leadership.getCatalog();
+                if (!findPendingRevisions(catalog).isEmpty()) {
+                    nextEvent.complete(true);
+                }
+                leadership.awaitChange(catalog.revision(), RETRY_DELAY);
+            }
+            nextEvent.complete(true);
+        });
+    }
+
+    /** Serves {@link #AWAIT}. */
+    public static boolean awaitAcknowledgement(NodeContext node, Leadership leadership, AwaitRequest request) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        while (true) {
+            Catalog catalog = leadership.getCatalog();
+            Dataset dataset = catalog.datasets().get(request.dataset);
+            if (dataset != null
+                    && catalog.getDatasetRevision(request.dataset) >= request.revision
+                    && !dataset.input().edits().hasPendingEdit(request.revision)) {
+                return true;
+            }
+            if (node.tasks().hasElapsed(startNanoTime, REPLY_DELAY)) {
+                return false;
+            }
+            leadership.awaitChange(catalog.revision(), RETRY_DELAY);
+        }
+    }
+
+    private void runRounds() {
+        while (true) {
+            CompletableFuture<Boolean> event = new CompletableFuture<>();
+            nextEvent = event;
+            if (!leadership.isCurrent()) {
+                return;
+            }
+            Tasks.tryAction("Acknowledging edits", this::advanceRounds);
+            event.join();
+        }
+    }
+
+    private void advanceRounds() {
+        Catalog catalog = leadership.getCatalog();
+        SortedMap<String, Long> pendingRevisions = findPendingRevisions(catalog);
+        if (pendingRevisions.isEmpty()) {
+            rounds.clear();
+            return;
+        }
+        if (rounds.isEmpty() || !rounds.getLast().editRevisions.entrySet().containsAll(pendingRevisions.entrySet())) {
+            rounds.add(new Round(catalog, pendingRevisions));
+        }
+        Round last = rounds.getLast();
+        for (Member member : catalog.members().values()) {
+            if (!last.isAppliedBy(member.descriptor().name())
+                    && calledNodes.add(member.descriptor().name())) {
+                node.scheduler().startThread(() -> updateNode(member.descriptor(), last.position));
+            }
+        }
+        rounds.forEach(round -> round.checkMajority(catalog));
+        for (int index = rounds.size() - 1; index >= 0; index--) {
+            if (rounds.get(index).isFinished(catalog)) {
+                leadership.commitCommand(new EditCommands.AcknowledgeEdits(rounds.get(index).editRevisions));
+                rounds.subList(0, index + 1).clear();
+                return;
+            }
+        }
+    }
+
+    private void updateNode(NodeDescriptor member, HistoryPosition position) {
+        Tasks.tryAction("Updating " + member.name(), () -> {
+            if (node.rpc().callNode(member, JoinConfirmer.APPLY, position)) {
+                appliedRevisions.merge(member.name(), position.revision(), Math::max);
+            }
+        });
+        if (appliedRevisions.getOrDefault(member.name(), 0L) < position.revision()) {
+            node.tasks().sleep(RETRY_DELAY);
+        }
+        calledNodes.remove(member.name());
+        nextEvent.complete(true);
+    }
+
+    private static SortedMap<String, Long> findPendingRevisions(Catalog catalog) {
+        SortedMap<String, Long> revisions = new TreeMap<>();
+        catalog.datasets().forEach((name, dataset) -> {
+            DatasetEdits edits = dataset.input().edits();
+            if (edits.findLastRevision() > edits.acknowledgedRevision()) {
+                revisions.put(name, edits.findLastRevision());
+            }
+        });
+        return revisions;
+    }
+
+    /** Asks for the edits of {@code dataset} up to {@code revision}. */
+    public record AwaitRequest(String dataset, long revision) {}
+
+    /** The wait for the edits of one catalog revision. */
+    private final class Round {
+        private final HistoryPosition position;
+        private final SortedMap<String, Long> editRevisions;
+
+        /** A node that is removed later can still have a lease. */
+        private final Set<String> memberNames;
+
+        private @Nullable Long majorityNanoTime;
+
+        Round(Catalog catalog, SortedMap<String, Long> editRevisions) {
+            position = catalog.findPosition();
+            memberNames = catalog.members().keySet();
+            this.editRevisions = editRevisions;
+        }
+
+        boolean isAppliedBy(String name) {
+            return appliedRevisions.getOrDefault(name, 0L) >= position.revision();
+        }
+
+        void checkMajority(Catalog catalog) {
+            if (majorityNanoTime == null && WorkerMajority.isReached(catalog, this::isAppliedBy)) {
+                majorityNanoTime = node.scheduler().getNanoTime();
+            }
+        }
+
+        boolean isFinished(Catalog catalog) {
+            return majorityNanoTime != null
+                    && (node.tasks().hasElapsed(majorityNanoTime, EXPIRY_DELAY)
+                            || Stream.concat(memberNames.stream(), catalog.members().keySet().stream())
+                                    .allMatch(this::isAppliedBy));
+        }
+    }
+}

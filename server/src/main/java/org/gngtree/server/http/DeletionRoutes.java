@@ -1,0 +1,23 @@
+package org.gngtree.server.http;
+
+import java.util.List;
+import org.gngtree.api.DeletionApi;
+import org.gngtree.api.DeletionRequest;
+
+/** Maps a route to each method of {@link DeletionApi}. */
+final class DeletionRoutes {
+    private DeletionRoutes() {}
+
+    static List<Route> createRoutes(DeletionApi api) {
+        return List.of(
+                Route.createAccepted(
+                        "POST /v1/datasets/{name}/deletions",
+                        request -> api.submitDeletion(
+                                request.getString("name"),
+                                request.readJson(DeletionRequest.class),
+                                request.getIdempotencyKey())),
+                Route.createJson(
+                        "GET /v1/datasets/{name}/deletions/{revision}",
+                        request -> api.getDeletion(request.getString("name"), request.getLong("revision"))));
+    }
+}

@@ -1,0 +1,115 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.tree.SubtreeBuilder;
+import org.gngtree.simulation.check.ReferenceScan;
+
+/** The rows of a dataset at each revision, derived from what its clients sent and were told. Row {@code id} has the index {@code id}. */
+final class DeletionModel {
+    static final int DIMENSION = 4;
+
+    private final List<Row> rows = new ArrayList<>();
+    private final Map<String, Long> deletionRevisions = new HashMap<>();
+    private final Map<Long, Long> removalRevisions = new HashMap<>();
+
+    static String createLabel(long id) {
+        return "<row " + id + ">";
+    }
+
+    void addRow(float[] vector, String person, long fileId, long revision) {
+        rows.add(new Row(vector, person, fileId, revision));
+    }
+
+    void recordDeletion(String person, long revision) {
+        deletionRevisions.putIfAbsent(person, revision);
+    }
+
+    void recordRemoval(long fileId, long revision) {
+        removalRevisions.put(fileId, revision);
+    }
+
+    int countRows() {
+        return rows.size();
+    }
+
+    Row getRow(long id) {
+        return rows.get((int) id);
+    }
+
+    long[] listPersonIds(String person) {
+        return LongStream.range(0, rows.size())
+                .filter(id -> getRow(id).person.equals(person))
+                .toArray();
+    }
+
+    boolean isDeleted(long id, long revision) {
+        return deletionRevisions.getOrDefault(getRow(id).person, Long.MAX_VALUE) <= revision;
+    }
+
+    boolean isRemoved(long id, long revision) {
+        return removalRevisions.getOrDefault(getRow(id).fileId, Long.MAX_VALUE) <= revision;
+    }
+
+    /** Returns the rows of a build of {@code buildRevision} that remain at {@code revision}. */
+    long[] listIds(long buildRevision, long revision) {
+        return LongStream.range(0, rows.size())
+                .filter(id -> getRow(id).revision <= buildRevision
+                        && !isRemoved(id, buildRevision)
+                        && !isDeleted(id, revision))
+                .toArray();
+    }
+
+    void checkAnswer(QueryRequest request, Answer answer, BuildStatus build) {
+        float[] values = new float[rows.size() * DIMENSION];
+        IntStream.range(0, rows.size())
+                .forEach(id -> System.arraycopy(getRow(id).vector, 0, values, id * DIMENSION, DIMENSION));
+        long[] expectedIds =
+                ReferenceScan.scanRows(values, DIMENSION, listIds(build.revision(), answer.revision()), request)
+                        .stream()
+                        .mapToLong(ReferenceScan.Hit::id)
+                        .toArray();
+
+        assertThat(answer.ids())
+                .as("version %d at revision %d", answer.version(), answer.revision())
+                .isEqualTo(expectedIds);
+        assertThat(Objects.requireNonNullElse(answer.labels(), List.of()))
+                .isEqualTo(Arrays.stream(expectedIds)
+                        .mapToObj(DeletionModel::createLabel)
+                        .toList());
+    }
+
+    /** Compares {@code build} with a single-process build of the remaining rows with their ids. */
+    void checkDigest(BuildStatus build) {
+        long[] ids = listIds(build.revision(), build.revision());
+        assertThat(build.rowCount()).isEqualTo(ids.length);
+        if (ids.length > 0) {
+            TreeParameters parameters = new TreeParameters(build.seed(), build.leafSize());
+            RowBlock block = new RowBlock(DIMENSION, ids.length);
+            Arrays.stream(ids).forEach(id -> block.addRow(id, getRow(id).vector, 0));
+            NodeSpec root = NodeSpec.createRoot(parameters, ids.length, ids[0], ids[ids.length - 1]);
+            assertThat(build.treeDigest())
+                    .isEqualTo(HexFormat.of()
+                            .formatHex(SubtreeBuilder.build(parameters, root, block)
+                                    .root()
+                                    .hash()));
+        }
+    }
+
+    record Row(float[] vector, String person, long fileId, long revision) {}
+}

@@ -1,0 +1,265 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Filter;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.StoredRow;
+import org.gngtree.cluster.catalog.Version;
+import org.gngtree.core.data.Buffers;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+
+/** The clients of a dataset of persons. Imports and removals must not overlap other changes, so that their revisions are known. */
+final class DeletionScenario {
+    static final String DATASET = "persons";
+    static final int DIMENSION = DeletionModel.DIMENSION;
+    static final QueryRequest ALL_ROWS = QueryRequest.createRadius(new float[DIMENSION], 100);
+    static final int CHUNK_ROW_COUNT = 200;
+
+    private static final DatasetSchema SCHEMA = new DatasetSchema(
+            DIMENSION,
+            List.of(),
+            null,
+            List.of(new AttributeDefinition("person", AttributeDefinition.Type.STRING)),
+            false);
+
+    final ScriptedCluster scripted;
+    final SimulatedCluster cluster;
+    final Client client;
+    final DeletionModel model = new DeletionModel();
+
+    /** The revision of the last change that has been committed, and of the last deletion that is complete. */
+    long revision;
+
+    long completeRevision;
+
+    private final Map<Long, BuildStatus> buildsByVersion = new HashMap<>();
+    private int keyCount;
+    private long lastFileId;
+
+    DeletionScenario(ScriptedCluster scripted) {
+        this.scripted = scripted;
+        cluster = scripted.cluster;
+        client = scripted.client;
+    }
+
+    static Filter selectPersons(String... persons) {
+        return Filter.createIn("person", List.of(persons));
+    }
+
+    /** Runs {@code checks} on one version of 2,000 rows. Each of p0 to p39 has 50 consecutive ids, apart from those of "scattered". */
+    void runWithVersion(Runnable checks) {
+        scripted.runUnchecked(() -> {
+            importFile("base.csv", 10, row -> row % 23 == 11 ? "scattered" : "p" + row / 50);
+            buildVersion();
+            checks.run();
+        });
+    }
+
+    /** Imports {@code name} with {@code chunkCount} chunks. {@code personFunction} maps a row index of the file to its person. */
+    void importFile(String name, int chunkCount, IntFunction<String> personFunction) {
+        long firstId = model.countRows();
+        revision++;
+        lastFileId++;
+        for (int row = 0; row < chunkCount * CHUNK_ROW_COUNT; row++) {
+            float[] vector = new float[DIMENSION];
+            SplittableRandom random = new SplittableRandom(firstId + row);
+            IntStream.range(0, DIMENSION).forEach(axis -> vector[axis] = random.nextFloat());
+            model.addRow(vector, personFunction.apply(row), lastFileId, revision);
+        }
+        assertThat(sendFile(name, firstId, chunkCount).revision()).isEqualTo(revision);
+    }
+
+    /** Sends rows of the model as a file with a fingerprint. */
+    DatasetStatus sendFile(String name, long firstId, int chunkCount) {
+        String key = createKey();
+        ImportRequest request =
+                new ImportRequest(DIMENSION, 0, null, Map.of(name, "rows from " + firstId), false).withSchema(SCHEMA);
+        long importId = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, key))
+                .id();
+        IntStream.range(0, chunkCount).forEach(index -> {
+            long[] ids = LongStream.range(0, CHUNK_ROW_COUNT)
+                    .map(row -> firstId + (long) index * CHUNK_ROW_COUNT + row)
+                    .toArray();
+            ByteBuffer vectors = Buffers.allocate(ids.length * DIMENSION * Float.BYTES);
+            Arrays.stream(ids).forEach(id -> vectors.put(encodeVector(id)));
+            ChunkColumns columns = new ChunkColumns(
+                    Arrays.stream(ids).mapToObj(DeletionModel::createLabel).toList(),
+                    Map.of(
+                            "person",
+                            Arrays.stream(ids)
+                                    .<Object>mapToObj(id -> model.getRow(id).person())
+                                    .toList()));
+            client.runWithRetries("upload", api -> api.uploadChunk(importId, index, name, vectors.array()));
+            client.runWithRetries("columns", api -> api.uploadColumns(importId, index, columns));
+        });
+        return client.callWithRetries("commit", api -> api.commitImport(importId, chunkCount));
+    }
+
+    byte[] encodeVector(long id) {
+        ByteBuffer bytes = Buffers.allocate(DIMENSION * Float.BYTES);
+        bytes.asFloatBuffer().put(model.getRow(id).vector());
+        return bytes.array();
+    }
+
+    void removeFile(long fileId) {
+        String key = createKey();
+        client.callWithRetries("remove", api -> api.removeFile(DATASET, fileId, key));
+        model.recordRemoval(fileId, ++revision);
+    }
+
+    /** Returns once the deletion is committed. */
+    Deletion submitDeletion(String... persons) {
+        String key = createKey();
+        Deletion deletion = client.callWithRetries(
+                "delete", api -> api.submitDeletion(DATASET, new DeletionRequest(selectPersons(persons), null), key));
+        recordDeletion(deletion, persons);
+        return deletion;
+    }
+
+    void recordDeletion(Deletion deletion, String... persons) {
+        Arrays.stream(persons).forEach(person -> model.recordDeletion(person, deletion.revision()));
+        revision = Math.max(revision, deletion.revision());
+    }
+
+    Deletion deletePersons(String... persons) {
+        return awaitDeletion(submitDeletion(persons));
+    }
+
+    Deletion awaitDeletion(Deletion submitted) {
+        Deletion deletion = submitted;
+        while (deletion.state() == Deletion.State.PENDING) {
+            client.sleep(Duration.ofSeconds(1));
+            deletion = client.callWithRetries("poll", api -> api.getDeletion(DATASET, submitted.revision()));
+        }
+        assertThat(deletion.deletedRowCount()).isEqualTo(submitted.deletedRowCount());
+        if (deletion.deletedRowCount() > 0) {
+            completeRevision = Math.max(completeRevision, deletion.revision());
+        }
+        return deletion;
+    }
+
+    long submitBuild() {
+        String key = createKey();
+        BuildRequest request = new BuildRequest(1L, cluster.getRandom().nextInt(1, 30), 16);
+        return client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, key))
+                .id();
+    }
+
+    BuildStatus awaitBuild(long buildId) {
+        BuildStatus build = scripted.builds.awaitBuild(buildId);
+        buildsByVersion.put(build.version(), build);
+        return build;
+    }
+
+    /** Builds a version and checks its digest. */
+    BuildStatus buildVersion() {
+        BuildStatus build = awaitBuild(submitBuild());
+        model.checkDigest(build);
+        return build;
+    }
+
+    /** Returns false if {@code version} is retired. */
+    boolean tryRollBack(long version) {
+        String key = createKey();
+        long nextVersion = Collections.max(buildsByVersion.keySet()) + 1;
+        return client.tryWithRetries(
+                        "rollback", ErrorCode.NOT_FOUND, api -> api.rollBackDataset(DATASET, version, true, key))
+                .map(_ -> buildsByVersion.put(nextVersion, buildsByVersion.get(version)) == null)
+                .isPresent();
+    }
+
+    DatasetStatus getStatus() {
+        return client.callWithRetries("status", api -> api.getDataset(DATASET));
+    }
+
+    List<BuildStatus> listBuilds() {
+        return List.copyOf(buildsByVersion.values());
+    }
+
+    void checkAnswer(QueryRequest request, Answer answer) {
+        model.checkAnswer(request, answer, buildsByVersion.get(answer.version()));
+    }
+
+    /** Checks each kind of read of each retained version, without a retry. */
+    void checkReads(SimulatedNode node) {
+        float[] lower = new float[DIMENSION];
+        float[] upper = new float[DIMENSION];
+        Arrays.fill(upper, 0.8f);
+        for (Version version :
+                cluster.getCommittedCatalog().requireDataset(DATASET).versions()) {
+            for (QueryRequest query : List.of(
+                    ALL_ROWS,
+                    QueryRequest.createKnn(model.getRow(0).vector(), 10),
+                    QueryRequest.createBox(lower, upper))) {
+                QueryRequest request = query.withVersion(version.number());
+                for (Answer answer : List.of(
+                        client.callNode(node, api -> api.runQuery(DATASET, request)),
+                        client.callNode(node, api -> api.runScan(DATASET, request)))) {
+                    assertThat(answer.revision()).isGreaterThanOrEqualTo(completeRevision);
+                    checkAnswer(request, answer);
+                }
+            }
+        }
+        for (long id = 0; id < model.countRows(); id += 37) {
+            checkRow(node, id);
+        }
+    }
+
+    private void checkRow(SimulatedNode node, long id) {
+        if (model.isDeleted(id, revision)) {
+            assertThatThrownBy(() -> client.callNode(node, api -> api.getRow(DATASET, id)))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+        } else if (!model.isRemoved(id, revision)) {
+            StoredRow row = client.callNode(node, api -> api.getRow(DATASET, id));
+            assertThat(row.vector()).isEqualTo(model.getRow(id).vector());
+            assertThat(row.attributes())
+                    .containsEntry("person", model.getRow(id).person());
+        }
+    }
+
+    void verifyVersions() {
+        for (DatasetStatus.Version version : getStatus().versions()) {
+            assertThat(client.callWithRetries("verify", api -> api.verifyVersion(DATASET, version.version()))
+                            .problems())
+                    .isEmpty();
+        }
+    }
+
+    void destroyFile(String name) {
+        cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(name));
+    }
+
+    Runnable isolateNode(String name) {
+        return cluster.getNetwork().addPartition((source, target) -> source.equals(name) != target.equals(name));
+    }
+
+    String createKey() {
+        return "key-" + keyCount++;
+    }
+}

@@ -1,0 +1,215 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.ALL_ROWS;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+import static org.gngtree.simulation.DeletionScenario.selectPersons;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.Filter;
+import org.gngtree.api.ImportedFile;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** Deletes persons, and compares every kind of read and every later build with a {@link DeletionModel}. */
+class DeletionTest {
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Client client = scenario.client;
+
+    /** The persons include the first and the last id, a whole chunk, and rows that are scattered over all chunks. */
+    @Test
+    void everyVersionHidesTheRowsAndLaterBuildsOmitThem() {
+        scenario.runWithVersion(() -> {
+            assertThat(scenario.deletePersons("p0", "p4", "p5", "p6", "p7", "p39", "scattered")
+                            .state())
+                    .isEqualTo(Deletion.State.COMPLETE);
+            cluster.getNodes().forEach(scenario::checkReads);
+            assertThat(scenario.getStatus().rowCount()).isEqualTo(scenario.model.listIds(1, 2).length);
+
+            scenario.buildVersion();
+            scenario.deletePersons("p1", "p20");
+            scenario.checkReads(client.drawNode());
+            assertThat(scenario.tryRollBack(1)).isTrue();
+            scenario.checkReads(client.drawNode());
+            scenario.buildVersion();
+            scenario.verifyVersions();
+        });
+    }
+
+    @Test
+    void rowsThatAreDeletedDuringABuildDoNotReturnAtItsCommit() {
+        scenario.runWithVersion(() -> {
+            cluster.getNetwork().delayCalls(_ -> true, "version.load", Duration.ofSeconds(10));
+            long buildId = scenario.submitBuild();
+            scenario.deletePersons("p3");
+            assertThat(scenario.scripted.builds.getStatus(buildId).version()).isNull();
+
+            scenario.model.checkDigest(scenario.awaitBuild(buildId));
+            scenario.checkReads(client.drawNode());
+        });
+    }
+
+    @Test
+    void lostIndexFilesAreRebuiltWithExactlyTheRowsOfTheirVersion() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p0", "scattered");
+            scenario.buildVersion();
+            scenario.deletePersons("p9", "p10");
+            cluster.getCommittedCatalog().blobs().keySet().stream()
+                    .filter(name -> BlobKind.INDEX.matchesName(name) && BlobNames.getIndex(name) < 2)
+                    .flatMap(name -> Stream.of(name, BlobNames.getSiblingName(name, BlobKind.ROWS)))
+                    .forEach(scenario::destroyFile);
+
+            scenario.scripted.convergence.awaitStorage();
+            scenario.verifyVersions();
+            scenario.checkReads(client.drawNode());
+        });
+    }
+
+    @Test
+    void deletionStaysPendingWhileACutOffNodeCanAnswerWithTheRows() {
+        scenario.runWithVersion(() -> {
+            // The node reaches the other workers' searches, but no source of catalog updates or leases.
+            SimulatedNode lagging = cluster.getNode("worker-0");
+            for (String method : List.of("leader.sync", "catalog.fetch")) {
+                cluster.getNetwork().delayCalls("worker-0"::equals, method, Duration.ofDays(1));
+            }
+            client.sleep(Duration.ofSeconds(2));
+            Deletion deletion = client.callNode(
+                    cluster.getNode("worker-1"),
+                    api -> api.submitDeletion(DATASET, new DeletionRequest(selectPersons("p3"), null), "key"));
+            scenario.recordDeletion(deletion, "p3");
+
+            assertThat(deletion.state()).isEqualTo(Deletion.State.PENDING);
+            Answer outdated = client.callNode(lagging, api -> api.runQuery(DATASET, ALL_ROWS));
+            assertThat(outdated.revision()).isLessThan(deletion.revision());
+            scenario.checkAnswer(ALL_ROWS, outdated);
+            Deletion repetition = client.callNode(
+                    cluster.getNode("worker-1"),
+                    api -> api.submitDeletion(DATASET, new DeletionRequest(selectPersons("p3"), null), "other"));
+            assertThat(repetition)
+                    .extracting(Deletion::deletedRowCount, Deletion::state)
+                    .containsExactly(0L, Deletion.State.PENDING);
+            scenario.checkReads(cluster.getNode("worker-1"));
+
+            while (client.callNode(cluster.getNode("worker-1"), api -> api.getDeletion(DATASET, deletion.revision()))
+                            .state()
+                    == Deletion.State.PENDING) {
+                client.sleep(Duration.ofMillis(200));
+            }
+            assertThatThrownBy(() -> client.callNode(lagging, api -> api.runQuery(DATASET, ALL_ROWS)))
+                    .hasMessageContaining("has no read lease");
+        });
+    }
+
+    @Test
+    void restartWithoutALeaderKeepsTheRowsHidden() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p3");
+            cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+            cluster.listNodes(node -> !node.getName().equals("coordinator-0")).forEach(cluster::startNode);
+            client.sleep(Duration.ofMinutes(1));
+
+            Answer answer = client.callNode(cluster.getNode("worker-0"), api -> api.runQuery(DATASET, ALL_ROWS));
+            assertThat(cluster.getLogGroup().findLeader()).isNull();
+            assertThat(answer.revision()).isEqualTo(scenario.revision);
+            scenario.checkAnswer(ALL_ROWS, answer);
+        });
+    }
+
+    @Test
+    void concurrentDeletionsCountEachRowOnce() {
+        scenario.runWithVersion(() -> {
+            List<Deletion> deletions = new ArrayList<>();
+            IntStream.range(0, 6)
+                    .mapToObj(index -> client.startTask(
+                            () -> deletions.add(scenario.deletePersons("p" + index, "p" + (index + 1)))))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+
+            long remainingCount = scenario.model.listIds(1, scenario.revision).length;
+            assertThat(deletions.stream().mapToLong(Deletion::deletedRowCount).sum())
+                    .isEqualTo(scenario.model.countRows() - remainingCount);
+            scenario.buildVersion();
+            scenario.scripted.convergence.awaitStorage();
+        });
+    }
+
+    @Test
+    void repeatedKeyDeletesNoLaterRows() {
+        scenario.runWithVersion(() -> {
+            DeletionRequest request = new DeletionRequest(selectPersons("p3", "later"), null);
+            Deletion first = client.callWithRetries("delete", api -> api.submitDeletion(DATASET, request, "key"));
+            scenario.recordDeletion(first, "p3");
+            scenario.importFile("later.csv", 1, _ -> "later");
+
+            assertThat(client.<Deletion>callWithRetries("repeat", api -> api.submitDeletion(DATASET, request, "key")))
+                    .isEqualTo(first);
+            assertRefusal(new DeletionRequest(selectPersons("p4"), null), "key", "with other parameters");
+            scenario.buildVersion();
+        });
+    }
+
+    @Test
+    void repeatedImportRestoresNoRowEvenAfterARemoval() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("night.csv", 1, row -> "n" + row % 2);
+            scenario.deletePersons("n0");
+            long rowCount = scenario.getStatus().rowCount();
+
+            assertThat(scenario.sendFile("night.csv", 2000, 1).rowCount()).isEqualTo(rowCount);
+            assertThat(client.callWithRetries("files", api -> api.listFiles(DATASET))
+                            .getLast())
+                    .extracting(ImportedFile::firstId, ImportedFile::rowCount, ImportedFile::deletedRowCount)
+                    .containsExactly(2000L, 200L, 100L);
+            scenario.removeFile(2);
+            assertThat(scenario.sendFile("night.csv", 2000, 1).rowCount()).isEqualTo(rowCount - 100);
+        });
+    }
+
+    @Test
+    void rowsOfARemovedFileAreHiddenInTheVersionsThatKeepThem() {
+        scenario.runWithVersion(() -> {
+            scenario.removeFile(1);
+
+            assertThat(scenario.deletePersons("scattered").deletedRowCount())
+                    .isEqualTo(scenario.model.listPersonIds("scattered").length);
+            scenario.checkReads(client.drawNode());
+        });
+    }
+
+    @Test
+    void dryRunAndRefusalsDeleteNothing() {
+        scenario.runWithVersion(() -> {
+            Deletion dryRun = client.callWithRetries(
+                    "count", api -> api.submitDeletion(DATASET, new DeletionRequest(selectPersons("p3"), true), null));
+
+            assertThat(dryRun)
+                    .isEqualTo(new Deletion(
+                            DATASET, 1, scenario.model.listPersonIds("p3").length, Deletion.State.DRY_RUN));
+            assertRefusal(new DeletionRequest(null, null), "a", "'filter' is required");
+            assertRefusal(new DeletionRequest(Filter.fromJson("{}"), null), "b", "filter is empty");
+            assertRefusal(new DeletionRequest(Filter.createEqual("persona", "p3"), null), "c", "'persona' is unknown");
+            assertThat(scenario.getStatus().revision()).isEqualTo(1);
+        });
+    }
+
+    private void assertRefusal(DeletionRequest request, String key, String expectedText) {
+        assertThatThrownBy(() -> client.callNode(client.drawNode(), api -> api.submitDeletion(DATASET, request, key)))
+                .hasMessageContaining(expectedText);
+    }
+}
