@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             RebuildCommand.class,
             SweepCommand.class,
             LargeCommand.class,
+            FiltersCommand.class,
             WindowCommand.class,
             WriteRowsCommand.class
         })

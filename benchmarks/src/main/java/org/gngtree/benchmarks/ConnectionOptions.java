@@ -51,7 +51,7 @@ final class ConnectionOptions {
     @Option(names = "--no-query-retries", description = "Send each query once, so that refusals count as errors.")
     private boolean noQueryRetries;
 
-    ClusterApi createControlClient() throws IOException {
+    GngTreeClient createControlClient() throws IOException {
         return new GngTreeClient(createClientOptions(endpoints));
     }
 

@@ -2,8 +2,8 @@ package org.gngtree.core.attributes;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnBuilder {
     private static final long MIN_EPOCH_DAY = LocalDate.of(1, 1, 1).toEpochDay();
     private static final long MAX_EPOCH_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+    private static final String DATE_PATTERN = "YYYY-MM-DD";
     private static final int INITIAL_CAPACITY = 16;
     private static final int MAX_QUOTED_LENGTH = 64;
 
@@ -77,9 +78,9 @@ public final class ColumnBuilder {
             switch (type) {
                 case STRING -> appendString(value);
                 case INTEGER -> appendNumber(Long.parseLong(value));
-                case DATE -> addDate(LocalDate.parse(value).toEpochDay());
+                case DATE -> addDate(parseDate(value).toEpochDay());
             }
-        } catch (NumberFormatException | DateTimeParseException _) {
+        } catch (NumberFormatException | DateTimeException _) {
             throw createTypeError(value);
         }
     }
@@ -132,6 +133,21 @@ public final class ColumnBuilder {
                     Arrays.copyOf(text, offsets[rowCount]));
         }
         return new AttributeColumn(type, nullBits, Arrays.copyOf(numbers, rowCount), new int[0], text);
+    }
+
+    /** {@link LocalDate#parse} was over a tenth of an upload with one date column. */
+    private static LocalDate parseDate(String text) {
+        boolean isPlain = text.length() == DATE_PATTERN.length();
+        for (int index = 0; isPlain && index < text.length(); index++) {
+            char character = text.charAt(index);
+            isPlain = DATE_PATTERN.charAt(index) == '-' ? character == '-' : character >= '0' && character <= '9';
+        }
+        return isPlain
+                ? LocalDate.of(
+                        Integer.parseInt(text, 0, 4, 10),
+                        Integer.parseInt(text, 5, 7, 10),
+                        Integer.parseInt(text, 8, 10, 10))
+                : LocalDate.parse(text);
     }
 
     private void appendString(String value) {

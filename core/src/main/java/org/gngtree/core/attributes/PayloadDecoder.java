@@ -47,18 +47,23 @@ public final class PayloadDecoder {
     }
 
     private void readRows(RowPayloads payloads, int[] rowIndexes) {
-        int[] offsets = new int[BATCH_ROW_COUNT];
-        byte[] firstBytes = new byte[BATCH_ROW_COUNT];
+        long[] handles = payloads.getHandles();
+        long[] batch = new long[BATCH_ROW_COUNT];
+        int[] markers = new int[BATCH_ROW_COUNT];
         for (int firstRow = 0; firstRow < rowCount; firstRow += BATCH_ROW_COUNT) {
             int count = Math.min(BATCH_ROW_COUNT, rowCount - firstRow);
             for (int index = 0; index < count; index++) {
-                int row = rowIndexes[firstRow + index];
-                offsets[index] = payloads.getOffset(row);
-                firstBytes[index] = payloads.getSize(row) == 0 ? 0 : bytes[offsets[index]];
+                batch[index] = handles[rowIndexes[firstRow + index]];
+            }
+            // A payload's first byte is never 0. Reading its last one too loads both cache lines that it can span.
+            for (int index = 0; index < count; index++) {
+                int offset = (int) (batch[index] >>> Integer.SIZE);
+                int size = (int) batch[index];
+                markers[index] = size == 0 ? 0 : bytes[offset] | bytes[offset + size - 1];
             }
             for (int index = 0; index < count; index++) {
-                if (firstBytes[index] != 0) {
-                    position = offsets[index];
+                if (markers[index] != 0) {
+                    position = (int) (batch[index] >>> Integer.SIZE);
                     readRow(firstRow + index);
                 }
             }

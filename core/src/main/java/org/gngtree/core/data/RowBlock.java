@@ -114,8 +114,10 @@ public final class RowBlock {
                     values,
                     (firstRow + position - start) * dimension,
                     runLength * dimension);
-            copyPayloads(source, rowIndexes[position], firstRow + position - start, runLength);
             position += runLength;
+        }
+        if (payloads != null || source.payloads != null) {
+            requirePayloads().gatherPayloads(source.payloads, rowIndexes, start, end, firstRow);
         }
     }
 

@@ -69,6 +69,33 @@ public final class RowPayloads {
         System.arraycopy(source.bytes, sourceOffset, bytes, offset, getSize(row));
     }
 
+    /** Copies the payloads of the rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]} of {@code source} to those from {@code firstRow} on. */
+    void gatherPayloads(@Nullable RowPayloads source, int[] rowIndexes, int start, int end, int firstRow) {
+        int endRow = firstRow + end - start;
+        if (source == null) {
+            Arrays.fill(handles, firstRow, endRow, 0);
+            return;
+        }
+        // In loops of their own, the cache misses of the handles overlap, and so do those of the first and last bytes.
+        long byteCount = 0;
+        for (int row = firstRow; row < endRow; row++) {
+            handles[row] = source.handles[rowIndexes[start + row - firstRow]];
+            byteCount += getSize(row);
+        }
+        int offset = allocateBytes(Math.toIntExact(byteCount));
+        byte[] sourceBytes = source.bytes;
+        for (int row = firstRow, position = offset; row < endRow; position += getSize(row++)) {
+            if (getSize(row) > 0) {
+                bytes[position] = sourceBytes[getOffset(row)];
+                bytes[position + getSize(row) - 1] = sourceBytes[getOffset(row) + getSize(row) - 1];
+            }
+        }
+        for (int row = firstRow; row < endRow; offset += getSize(row++)) {
+            System.arraycopy(sourceBytes, getOffset(row), bytes, offset, getSize(row));
+            handles[row] = ((long) offset << Integer.SIZE) | getSize(row);
+        }
+    }
+
     void setRowCapacity(int rowCapacity) {
         handles = Arrays.copyOf(handles, rowCapacity);
     }
