@@ -20,3 +20,9 @@ revisions, and leave twelve unrelated audit entries.
 
 The general estimate of a JSON body's parsed size counts 20 bytes per comma. That is 330 MB for a valid 32 MiB body of short numbers, above what any
 request may hold, so `vectors` is parsed separately at 4 bytes per coordinate.
+
+## A wrong answer that the simulation found
+
+Two of the fixed seeds returned a vote beyond `max_distance`. A worker without a row file defers its candidates, and the receiving node measured
+them without applying the shard query's bound. That had been harmless while every bound came from k known hits, which displace such a row.
+The tests on a healthy cluster all passed.

@@ -26,6 +26,7 @@ class SimulationTest {
                 .contains(
                         "answers checked",
                         "labelled answers checked",
+                        "candidate lists checked",
                         "file removals",
                         "scheduled builds",
                         "digests checked",

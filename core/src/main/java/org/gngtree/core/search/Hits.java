@@ -17,7 +17,12 @@ public record Hits(long[] ids, double @Nullable [] squaredDistances) {
 
     /** Combines the answers over disjoint sets of rows into the answer over their union. */
     public static Hits merge(Query query, List<Hits> parts) {
-        HitCollector collector = new HitCollector(query);
+        return merge(query, Double.POSITIVE_INFINITY, parts);
+    }
+
+    /** The same, without the hits of a kNN query whose squared distance exceeds {@code bound}. */
+    public static Hits merge(Query query, double bound, List<Hits> parts) {
+        HitCollector collector = new HitCollector(query, bound);
         for (Hits part : parts) {
             double[] distances = part.squaredDistances;
             for (int index = 0; index < part.ids.length; index++) {

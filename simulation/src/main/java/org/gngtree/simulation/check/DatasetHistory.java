@@ -11,8 +11,12 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.gngtree.api.Answer;
+import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.CandidateList;
+import org.gngtree.api.CandidatesRequest;
+import org.gngtree.api.DatasetAnswer;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -35,6 +39,7 @@ public final class DatasetHistory {
     private final List<Long> rollbackTargets = new ArrayList<>();
     private final SortedMap<Long, DatasetStatus.Version> reportedVersions = new TreeMap<>();
     private final List<RecordedAnswer> answers = new ArrayList<>();
+    private final List<RecordedCandidates> candidateLists = new ArrayList<>();
     private final Map<Long, String> digestsByBuild = new HashMap<>();
 
     private long acknowledgedRowCount;
@@ -127,8 +132,17 @@ public final class DatasetHistory {
         answers.add(new RecordedAnswer(source, request, answer));
     }
 
+    /** Records the reply to a request for the latest version that groups by label. */
+    public void recordCandidates(String source, CandidatesRequest request, CandidateList reply, long minVersion) {
+        trace.require(
+                reply.version() >= minVersion,
+                "answer-version",
+                () -> source + " answered with version " + reply.version() + ", minimum " + minVersion);
+        candidateLists.add(new RecordedCandidates(source, request, reply));
+    }
+
     /** Checks that the revision of {@code answer} is at least {@code minRevision}, and that a client has begun its change. */
-    public void checkAnswerRevision(String source, Answer answer, long minRevision) {
+    public void checkAnswerRevision(String source, DatasetAnswer answer, long minRevision) {
         long revision = Objects.requireNonNullElse(answer.revision(), -1L);
         long maxRevision =
                 revision - revision % ReplicatedLog.TERMS_PER_EPOCH + input.findRevision(input.getRowCount());
@@ -158,6 +172,10 @@ public final class DatasetHistory {
             checkAnswer(recorded, buildsByVersion.get(recorded.answer.version()));
         }
         answers.clear();
+        for (RecordedCandidates recorded : candidateLists) {
+            checkCandidates(recorded, buildsByVersion.get(recorded.reply.version()));
+        }
+        candidateLists.clear();
     }
 
     /** Returns the build behind each version. The versions that no build published are the rollbacks, in order. */
@@ -233,6 +251,27 @@ public final class DatasetHistory {
             trace.incrementCounter("labelled answers checked");
         }
     }
+
+    private void checkCandidates(RecordedCandidates recorded, @Nullable BuildStatus build) {
+        if (build == null) {
+            trace.reportViolation(
+                    "answer-version", recorded.source + " named the unknown version " + recorded.reply.version());
+            return;
+        }
+        checkAnswerRevision(recorded.source, recorded.reply, input.findRevision(build.rowCount()));
+        String expected =
+                ApiJson.MAPPER.writeValueAsString(ReferenceVotes.rankLabels(input, build.rowCount(), recorded.request));
+        String actual = ApiJson.MAPPER.writeValueAsString(recorded.reply.candidates());
+        trace.require(
+                expected.equals(actual),
+                "candidates",
+                () -> "%s returned %.300s, expected %.300s".formatted(recorded.source, actual, expected));
+        if (!recorded.reply.candidates().isEmpty()) {
+            trace.incrementCounter("candidate lists checked");
+        }
+    }
+
+    private record RecordedCandidates(String source, CandidatesRequest request, CandidateList reply) {}
 
     private record RecordedAnswer(String source, QueryRequest request, Answer answer) {}
 }

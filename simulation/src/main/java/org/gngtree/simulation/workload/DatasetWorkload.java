@@ -79,6 +79,7 @@ public final class DatasetWorkload {
                         repeatOperation(isActive, 1, 30, this::runBuild),
                         repeatOperation(isActive, 0.05, 3, this::observeBuilds),
                         repeatOperation(isActive, 2, 40, datasetClient::runRandomOperation),
+                        repeatOperation(isActive, 0.5, 10, queries::sendRandomCandidatesRequest),
                         repeatOperation(isActive, 0.05, 4, queries::sendRandomQuery),
                         repeatOperation(isActive, 0.05, 4, queries::sendRandomQuery))
                 .forEach(CompletableFuture::join);

@@ -7,7 +7,10 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.CandidateList;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.GroupBy;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
@@ -34,10 +37,7 @@ public final class QueryClient {
 
     /** Draws a query for the latest version, near an acknowledged row. */
     public QueryRequest drawQuery() {
-        float[] vector = drawRow();
-        for (int axis = 0; axis < vector.length && random.nextBoolean(); axis++) {
-            vector[axis] += random.nextFloat(-0.2f, 0.2f);
-        }
+        float[] vector = drawProbe();
         if (random.nextBoolean()) {
             return QueryRequest.createKnn(vector, (int) random.drawLogUniform(1, 2000));
         }
@@ -108,16 +108,45 @@ public final class QueryClient {
             dataset.checkAnswerRevision(source, answer, minRevision);
             return Optional.empty();
         } catch (ApiException error) {
-            cluster.getTrace().writeLog("client", source + ": " + error.getMessage());
-            cluster.getTrace().incrementCounter("query errors");
-            boolean mayBeAbsent = acknowledgedVersion == 0 || isRetired(request.version());
-            cluster.getTrace()
-                    .require(
-                            error.getCode().isRetryable() || (error.getCode() == ErrorCode.NOT_FOUND && mayBeAbsent),
-                            "query-error",
-                            () -> source + " failed with " + error.getCode() + ": " + error.getMessage());
+            checkError(source, error, acknowledgedVersion == 0 || isRetired(request.version()));
             return Optional.of(error);
         }
+    }
+
+    /** Asks a random node for the labels that are near some vectors, which can take several batches. */
+    void sendRandomCandidatesRequest() {
+        float[][] vectors = new float[random.drawChance(0.05) ? 300 : random.nextInt(1, 8)][];
+        Arrays.setAll(vectors, _ -> drawProbe());
+        CandidatesRequest request = CandidatesRequest.createBuilder(vectors, GroupBy.fromColumn("label"))
+                .setK((int) random.drawLogUniform(1, 20))
+                .setLimit(random.nextInt(1, 100))
+                .setMaxDistance(random.nextBoolean() ? null : random.drawLogUniform(1, 4000) / 1000.0)
+                .setIncludeMatches(true)
+                .build();
+        SimulatedNode node = client.drawNode();
+        long acknowledgedVersion = dataset.getAcknowledgedVersion();
+        long minVersion = Math.min(acknowledgedVersion, getLastVersionNumber(node.getCatalogAtStart()));
+        String source =
+                "candidates on " + node.getName() + " at " + cluster.getLoop().getNowNanos() / 1e9 + " s";
+        try {
+            CandidateList reply = client.callNode(node, api -> api.findCandidates(dataset.getName(), request));
+            dataset.recordCandidates(source, request, reply, minVersion);
+        } catch (ApiException error) {
+            boolean isUnlabelled = String.valueOf(error.getMessage()).endsWith("the version has no labels");
+            if (!isUnlabelled) {
+                checkError(source, error, acknowledgedVersion == 0);
+            }
+        }
+    }
+
+    private void checkError(String source, ApiException error, boolean mayBeAbsent) {
+        cluster.getTrace().writeLog("client", source + ": " + error.getMessage());
+        cluster.getTrace().incrementCounter("query errors");
+        cluster.getTrace()
+                .require(
+                        error.getCode().isRetryable() || (error.getCode() == ErrorCode.NOT_FOUND && mayBeAbsent),
+                        "query-error",
+                        () -> source + " failed with " + error.getCode() + ": " + error.getMessage());
     }
 
     private long getLastVersionNumber(Catalog catalog) {
@@ -129,6 +158,14 @@ public final class QueryClient {
         return version != null
                 && cluster.getCommittedCatalog().requireDataset(dataset.getName()).versions().stream()
                         .noneMatch(retained -> retained.number() == version);
+    }
+
+    private float[] drawProbe() {
+        float[] vector = drawRow();
+        for (int axis = 0; axis < vector.length && random.nextBoolean(); axis++) {
+            vector[axis] += random.nextFloat(-0.2f, 0.2f);
+        }
+        return vector;
     }
 
     private float[] drawRow() {

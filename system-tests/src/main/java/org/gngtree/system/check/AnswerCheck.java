@@ -3,6 +3,7 @@ package org.gngtree.system.check;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +28,10 @@ final class AnswerCheck {
     private final Report report;
     private final Map<RowSegment, Map<String, ReferenceScan>> scansBySegment = new HashMap<>();
     private final Map<Long, Map<String, List<Comparison>>> comparisonsByRowCount = new TreeMap<>();
+
+    /** The successful candidates requests, each with the row count of its version. */
+    private final Map<Operation, Long> candidateOperations = new LinkedHashMap<>();
+
     private final Map<String, List<RealTimeOrder.Reading>> latestVersionsByEndpoint = new TreeMap<>();
 
     AnswerCheck(Map<Long, BuildStatus> versions, DatasetTimeline timeline, Report report) {
@@ -36,7 +41,8 @@ final class AnswerCheck {
     }
 
     void checkAnswers(History history) {
-        for (Operation operation : history.findOperations(OperationType.QUERY, OperationType.QUERY_BATCH)) {
+        for (Operation operation :
+                history.findOperations(OperationType.QUERY, OperationType.QUERY_BATCH, OperationType.CANDIDATES)) {
             if (operation.hasSucceeded()) {
                 registerAnswers(operation);
             }
@@ -53,7 +59,10 @@ final class AnswerCheck {
         });
         comparisonsByRowCount.forEach((rowCount, comparisonsByQuery) -> timeline.findState(rowCount)
                 .ifPresent(rows -> comparisonsByQuery.entrySet().parallelStream()
-                        .forEach(entry -> compareAnswers(rows, entry.getKey(), entry.getValue()))));
+                        .forEach(entry -> compareAnswers(rows, entry.getValue()))));
+        candidateOperations.forEach((operation, rowCount) -> timeline.findState(rowCount)
+                .ifPresent(rows ->
+                        CandidateCheck.compareCandidates(operation, rows, query -> mergeScans(rows, query), report)));
     }
 
     private void registerScans(long rowCount, Map<String, List<Comparison>> comparisonsByQuery) {
@@ -86,7 +95,10 @@ final class AnswerCheck {
             }
         }
         for (int index = 0; index < queries.size(); index++) {
-            registerAnswer(operation, queries.get(index), answers.get(index));
+            registerAnswer(
+                    operation,
+                    queries.get(index),
+                    answers.get(operation.hasType(OperationType.CANDIDATES) ? 0 : index));
         }
     }
 
@@ -115,16 +127,17 @@ final class AnswerCheck {
                     "uncommitted version %d answered %s".formatted(answer.version(), operation.describeExchange()));
             return;
         }
-        String queryKey = Operation.MAPPER.writeValueAsString(
-                query.withVersion(null).withMinVersion(null).withMinRevision(null));
+        if (operation.hasType(OperationType.CANDIDATES)) {
+            candidateOperations.put(operation, build.rowCount());
+        }
         comparisonsByRowCount
                 .computeIfAbsent(build.rowCount(), _ -> new HashMap<>())
-                .computeIfAbsent(queryKey, _ -> new ArrayList<>())
+                .computeIfAbsent(createKey(query), _ -> new ArrayList<>())
                 .add(new Comparison(operation, query, answer));
     }
 
     /** Checks the answers to one query from the versions that consist of {@code rows}. */
-    private void compareAnswers(DatasetRows rows, String queryKey, List<Comparison> comparisons) {
+    private void compareAnswers(DatasetRows rows, List<Comparison> comparisons) {
         QueryRequest query = comparisons.getFirst().query();
         List<Property> properties = new ArrayList<>();
         properties.add(
@@ -132,12 +145,12 @@ final class AnswerCheck {
         if (query.limit() != null) {
             properties.add(Property.EXACT_PAGES);
         }
-        ReferenceScan scan = new ReferenceScan(query);
-        for (RowSegment segment : rows.segments()) {
-            scan.addHits(Objects.requireNonNull(
-                    scansBySegment.getOrDefault(segment, Map.of()).get(queryKey)));
-        }
+        ReferenceScan scan = mergeScans(rows, query);
         for (Comparison comparison : comparisons) {
+            if (comparison.operation().hasType(OperationType.CANDIDATES)) {
+                continue;
+            }
+
             // An empty answer is checked too, but proves too little to count as a case.
             if (comparison.answer().ids().length > 0) {
                 properties.forEach(report::countCase);
@@ -149,13 +162,26 @@ final class AnswerCheck {
         }
     }
 
+    private ReferenceScan mergeScans(DatasetRows rows, QueryRequest query) {
+        String queryKey = createKey(query);
+        ReferenceScan scan = new ReferenceScan(query);
+        for (RowSegment segment : rows.segments()) {
+            scan.addHits(Objects.requireNonNull(
+                    scansBySegment.getOrDefault(segment, Map.of()).get(queryKey)));
+        }
+        return scan;
+    }
+
+    private static String createKey(QueryRequest query) {
+        return Operation.MAPPER.writeValueAsString(
+                query.withVersion(null).withMinVersion(null).withMinRevision(null));
+    }
+
     private void compareLabels(DatasetRows rows, Comparison comparison) {
         List<String> expected = null;
         if (rows.segments().stream().anyMatch(segment -> segment.rows().labelled())) {
             expected = Arrays.stream(comparison.answer().ids())
-                    .mapToObj(id -> rows.findSegment(id)
-                            .map(segment -> segment.rows().getLabel(id - segment.firstId()))
-                            .orElse(""))
+                    .mapToObj(rows::getLabel)
                     .toList();
             if (expected.stream().anyMatch(label -> !label.isEmpty())) {
                 report.countCase(Property.EXACT_LABELS);

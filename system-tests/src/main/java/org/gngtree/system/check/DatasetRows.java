@@ -25,6 +25,13 @@ public record DatasetRows(int dimension, List<RowSegment> segments) implements R
         return segments.stream().filter(segment -> segment.containsRow(rowId)).findFirst();
     }
 
+    /** Returns the empty string for a row without a label, or an absent one. */
+    String getLabel(long rowId) {
+        return findSegment(rowId)
+                .map(segment -> segment.rows().getLabel(rowId - segment.firstId()))
+                .orElse("");
+    }
+
     @Override
     public int getDimension() {
         return dimension;

@@ -57,7 +57,9 @@ final class ErrorCheck {
 
     /** Returns whether the operation asked for a version that retention may have removed by then. */
     boolean concernsRetiredVersion(Operation operation) {
-        Long version = operation.hasType(OperationType.QUERY) || operation.hasType(OperationType.QUERY_BATCH)
+        Long version = operation.hasType(OperationType.QUERY)
+                        || operation.hasType(OperationType.QUERY_BATCH)
+                        || operation.hasType(OperationType.CANDIDATES)
                 ? operation.parseQueries().getFirst().version()
                 : operation.request().target();
         return version != null && mayBeRetired(version, operation);
@@ -74,6 +76,10 @@ final class ErrorCheck {
     private boolean isLegitimateRefusal(Operation operation) {
         return switch (operation.request().type()) {
             case QUERY, QUERY_BATCH, VERIFY -> operation.status() == 404 && concernsRetiredVersion(operation);
+            case CANDIDATES ->
+                operation.status() == 404
+                        ? concernsRetiredVersion(operation)
+                        : String.valueOf(operation.reply()).contains("the version has no labels");
             case CANCEL_BUILD -> operation.status() == 409;
             case ABORT_IMPORT -> operation.status() == 404;
             // FileCheck and ScheduleCheck decide whether these are deserved.

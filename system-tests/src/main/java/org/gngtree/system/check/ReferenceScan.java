@@ -68,6 +68,11 @@ public final class ReferenceScan {
         other.hits.forEach(this::addHit);
     }
 
+    /** Returns the ids of the hits so far, in the order of an answer. */
+    List<Long> listIds() {
+        return hits.stream().sorted(ANSWER_ORDER).map(Hit::id).toList();
+    }
+
     /** Returns how {@code answer} differs from the scan of the rows added so far, if it does. */
     public Optional<String> findDifference(Answer answer) {
         List<Hit> expected = hits.stream().sorted(ANSWER_ORDER).toList();

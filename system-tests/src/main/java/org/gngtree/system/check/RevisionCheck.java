@@ -36,7 +36,8 @@ final class RevisionCheck {
             }
         }
         Map<String, List<RealTimeOrder.Reading>> readingsByEndpoint = new TreeMap<>();
-        for (Operation operation : history.findOperations(OperationType.QUERY, OperationType.QUERY_BATCH)) {
+        for (Operation operation :
+                history.findOperations(OperationType.QUERY, OperationType.QUERY_BATCH, OperationType.CANDIDATES)) {
             List<Answer> answers = operation.hasSucceeded() ? operation.parseAnswers() : List.of();
             if (!answers.isEmpty()) {
                 readingsByEndpoint

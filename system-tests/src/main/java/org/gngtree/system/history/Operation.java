@@ -3,9 +3,12 @@ package org.gngtree.system.history;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.CandidateList;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryBatchRequest;
@@ -105,17 +108,41 @@ public record Operation(
         return parseReply(FileList.class).files();
     }
 
-    /** Returns the answers in the reply of a successful query or batch. */
+    /** Returns the answers in the reply of a successful query or batch. For a candidate list, it is one answer without hits. */
     public List<Answer> parseAnswers() {
+        if (hasType(OperationType.CANDIDATES)) {
+            CandidateList list = parseReply(CandidateList.class);
+            return List.of(new Answer(
+                    list.version(),
+                    new long[0],
+                    null,
+                    null,
+                    null,
+                    0,
+                    null,
+                    list.generation(),
+                    list.revision(),
+                    list.clusterId()));
+        }
         return hasType(OperationType.QUERY)
                 ? List.of(parseReply(Answer.class))
                 : parseReply(AnswerList.class).answers();
     }
 
-    /** Returns the query, or the queries of a batch with the batch's version, min_version and min_revision. */
+    /** Returns the query, or the queries of a batch or candidates request with its version, min_version and min_revision. */
     public List<QueryRequest> parseQueries() {
         if (hasType(OperationType.QUERY)) {
             return List.of(parseBody(QueryRequest.class));
+        }
+        if (hasType(OperationType.CANDIDATES)) {
+            CandidatesRequest candidates = parseBody(CandidatesRequest.class);
+            return Stream.of(Objects.requireNonNull(candidates.vectors()))
+                    .map(vector -> QueryRequest.createKnn(vector, Objects.requireNonNull(candidates.k()))
+                            .withFilter(candidates.filter())
+                            .withVersion(candidates.version())
+                            .withMinVersion(candidates.minVersion())
+                            .withMinRevision(candidates.minRevision()))
+                    .toList();
         }
         QueryBatchRequest batch = parseBody(QueryBatchRequest.class);
         return Objects.requireNonNull(batch.queries()).stream()

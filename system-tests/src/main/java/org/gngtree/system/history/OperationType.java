@@ -20,6 +20,7 @@ public enum OperationType {
     CANCEL_BUILD,
     QUERY,
     QUERY_BATCH,
+    CANDIDATES,
     VERIFY,
     GENERATE_SCHEDULED_DATASET,
     SET_SCHEDULE,

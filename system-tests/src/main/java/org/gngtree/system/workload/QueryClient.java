@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.gngtree.api.Answer;
+import org.gngtree.api.CandidatesRequest;
+import org.gngtree.api.GroupBy;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.system.history.Operation;
@@ -24,6 +26,10 @@ final class QueryClient {
 
     private static final int MAX_BATCH_SIZE = 12;
     private static final int PAGE_SIZE = 40;
+    private static final int CANDIDATE_PROBE_COUNT = 16;
+
+    /** Few rows have labels, so a smaller k often finds none. */
+    private static final int CANDIDATE_K = 300;
 
     private final String name;
     private final Session session;
@@ -63,6 +69,23 @@ final class QueryClient {
         sendWithFailover(session.requests()
                 .runBatch(new QueryBatchRequest(queries, first.version(), first.minVersion(), null)
                         .withMinRevision(first.minRevision())));
+    }
+
+    /** Ranks the labels near a few probes. Each label belongs to one row, so a repeated probe gives the higher scores. */
+    void findCandidates() throws InterruptedException {
+        float[][] vectors = Stream.generate(() -> pool.createProbe(random.nextInt(CANDIDATE_PROBE_COUNT)))
+                .limit(1 + random.nextInt(MAX_BATCH_SIZE))
+                .toArray(float[][]::new);
+        QueryRequest versioned = chooseVersion(QueryRequest.createKnn(vectors[0], CANDIDATE_K));
+        sendWithFailover(session.requests()
+                .findCandidates(CandidatesRequest.createBuilder(vectors, GroupBy.fromColumn("label"))
+                        .setK(CANDIDATE_K)
+                        .setLimit(PAGE_SIZE)
+                        .setIncludeMatches(true)
+                        .setVersion(versioned.version())
+                        .setMinVersion(versioned.minVersion())
+                        .setMinRevision(versioned.minRevision())
+                        .build()));
     }
 
     /** Reads all hits of a range query page by page, as the API's documentation describes. */

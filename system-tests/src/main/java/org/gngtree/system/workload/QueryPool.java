@@ -59,7 +59,7 @@ final class QueryPool {
         });
     }
 
-    private float[] createProbe(int probeIndex) {
+    float[] createProbe(int probeIndex) {
         float[] probe = new float[options.dimension()];
         if (probeIndex % 5 == 0) {
             generator.generateRows(probeIndex % generator.getRowCount(), 1, probe);

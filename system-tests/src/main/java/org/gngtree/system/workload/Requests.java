@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.gngtree.api.BuildRequest;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
@@ -119,6 +120,11 @@ public final class Requests {
     public Request runBatch(QueryBatchRequest batch) {
         return new Request(
                 OperationType.QUERY_BATCH, "POST", datasetPath + "/query-batch", null, null, toJson(batch), null);
+    }
+
+    public Request findCandidates(CandidatesRequest request) {
+        return new Request(
+                OperationType.CANDIDATES, "POST", datasetPath + "/candidates", null, null, toJson(request), null);
     }
 
     public Request verifyVersion(long version) {

@@ -39,6 +39,16 @@ class ExtendedCheckTest extends FalsificationTest {
     }
 
     @Test
+    void findsCandidateWithoutVotes() throws IOException {
+        getReply(OperationType.CANDIDATES, 0)
+                .withArray("candidates")
+                .addObject()
+                .put("value", "other")
+                .put("score", 1);
+        assertViolated(Property.EXACT_CANDIDATES);
+    }
+
+    @Test
     void findsMissingLabels() throws IOException {
         getReply(OperationType.QUERY, 0).remove("labels");
         assertViolated(Property.EXACT_LABELS);

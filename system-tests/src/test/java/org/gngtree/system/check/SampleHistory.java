@@ -4,14 +4,20 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.Candidate;
+import org.gngtree.api.CandidateList;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.GroupBy;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -112,9 +118,30 @@ final class SampleHistory {
                     requests.runBatch(QueryBatchRequest.create(List.of(page, QueryRequest.createKnn(row, 3)))),
                     1,
                     Map.of("answers", answers));
+            addCandidates(row, answers.getLast());
         }
         addSchedule();
         addAudit();
+    }
+
+    /** Adds a request that has {@code row} twice, so each labelled row of its {@code nearest} has two votes. */
+    private void addCandidates(float[] row, Answer nearest) {
+        List<Candidate> candidates = LongStream.of(nearest.ids())
+                .mapToObj(id -> new Candidate(getRows().getLabel(id), 2, new long[][] {{0, id}, {1, id}}))
+                .filter(candidate -> !candidate.value().equals(""))
+                .sorted(Comparator.comparing(candidate -> (String) candidate.value()))
+                .toList();
+        CandidatesRequest request = CandidatesRequest.createBuilder(
+                        new float[][] {row, row}, GroupBy.fromColumn("label"))
+                .setK(3)
+                .setLimit(20)
+                .setIncludeMatches(true)
+                .build();
+        addCall(
+                "query-1",
+                requests.findCandidates(request),
+                1,
+                new CandidateList(nearest.version(), nearest.revision(), candidates, 0, 1L, null));
     }
 
     private void addSchedule() {

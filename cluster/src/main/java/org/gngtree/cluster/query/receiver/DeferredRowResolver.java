@@ -111,8 +111,9 @@ final class DeferredRowResolver {
     }
 
     private static Part addHits(Part part, Hits measured) {
-        SearchResult result =
-                part.result().mergeWith(part.shardQuery().query(), new SearchResult(measured, new SearchCounts()));
+        Query query = part.shardQuery().query();
+        Hits withinBound = Hits.merge(query, part.shardQuery().bound(), List.of(measured));
+        SearchResult result = part.result().mergeWith(query, new SearchResult(withinBound, new SearchCounts()));
         return new Part(part.queryIndex(), part.shardQuery(), part.worker(), result);
     }
 

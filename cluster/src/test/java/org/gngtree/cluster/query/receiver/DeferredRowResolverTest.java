@@ -50,6 +50,16 @@ class DeferredRowResolverTest {
     }
 
     @Test
+    void measuredRowBeyondTheBoundOfItsShardQueryIsNoHit() {
+        resolver.addReply(
+                List.of(createPart(0, 0, 5)), List.of(new DeferredRows(0, new long[] {101}, new double[] {99})));
+
+        resolver.tryResolveRows(_ -> createHits(), this::measureRows);
+
+        assertThat(deliveredParts).map(part -> part.result().hits()).containsExactly(createHits(5));
+    }
+
+    @Test
     void unavailableRowLeavesOnlyTheIncompleteShardsToSearchAgain() {
         Part completePart = createPart(1, 3, 1);
         resolver.addReply(
