@@ -3,6 +3,7 @@ package org.gngtree.benchmarks;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.gngtree.api.ApiException;
+import org.gngtree.benchmarks.routing.RoutingCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             SweepCommand.class,
             LargeCommand.class,
             FiltersCommand.class,
+            RoutingCommand.class,
             WindowCommand.class,
             WriteRowsCommand.class
         })

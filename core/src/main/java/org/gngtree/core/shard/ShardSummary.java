@@ -39,7 +39,7 @@ public final class ShardSummary {
      * and upper bounds of the shard. For each subtree: its hash, int32 row count, leaf count and maximum leaf size, and its
      * region on the {@link RegionGrid} of the shard's bounds. Version 2 has an int64 after the row checksum and after each region.
      */
-    static ShardSummary create(
+    public static ShardSummary create(
             IndexFormat format, List<SubtreeSummary> subtrees, long rowChecksum, long attributeChecksum) {
         boolean isInitial = format == IndexFormat.MONOLITHIC;
         Hyperbox extent = subtrees.stream()
