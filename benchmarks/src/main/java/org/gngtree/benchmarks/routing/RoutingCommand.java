@@ -60,9 +60,13 @@ public final class RoutingCommand implements Callable<Integer> {
                 .toList();
         byte[] file = SyntheticManifest.create(sample, subtreeRowLimit * sampleCount / rowCount)
                 .toBytes();
-        Map<String, Object> report = measureRouter(file, probes);
-        Reference.reachabilityFence(sample);
-        System.out.println(ApiJson.MAPPER.writeValueAsString(report));
+        try {
+            System.out.println(ApiJson.MAPPER.writeValueAsString(measureRouter(file, probes)));
+        } finally {
+            // Their collection would distort the measured heap sizes.
+            Reference.reachabilityFence(sample);
+            Reference.reachabilityFence(file);
+        }
         return 0;
     }
 
@@ -73,7 +77,7 @@ public final class RoutingCommand implements Callable<Integer> {
         ShardRouter router = new ShardRouter(Manifest.fromBytes(file));
         report.put("router_bytes", measureHeap() - initialBytes);
         Manifest manifest = Manifest.fromBytes(file);
-        router = new ShardRouter(manifest);
+
         report.put("router_and_manifest_bytes", measureHeap() - initialBytes);
         int shardCount = manifest.getPlan().getShardCount();
         report.put("subtree_count", manifest.getUpperTree().getSubtreeNodeIds().length);
@@ -99,7 +103,6 @@ public final class RoutingCommand implements Callable<Integer> {
         report.put("cpu_microseconds_per_probe", minNanos / 1000 / PROBE_COUNT);
         report.put("shards_per_probe", selectedShardCount / ROUND_COUNT / PROBE_COUNT);
         report.put("workers_per_probe", selectedWorkerCount / ROUND_COUNT / PROBE_COUNT);
-        Reference.reachabilityFence(file);
         return report;
     }
 

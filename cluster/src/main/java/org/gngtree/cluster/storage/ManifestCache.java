@@ -2,7 +2,9 @@ package org.gngtree.cluster.storage;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -28,6 +30,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardSummary;
 
 /**
  * Loads manifests, and keeps the {@link ResidentManifests}.
@@ -49,8 +52,11 @@ public final class ManifestCache {
     /** The most that a request counts for a manifest, so that one of any size can be loaded. */
     private static final long MAX_REQUEST_BYTES = 32 << 20;
 
-    /** A decoded manifest and its router took 2.7 times the file's size at dimension 64, and 3.2 times at 2,048. */
+    /** While it is loaded: the file, the decoded manifest and its router, which is largest for few subtrees. */
     private static final int MEMORY_BYTES_PER_FILE_BYTE = 4;
+
+    /** A decoded manifest took 1.2 times the size of its file. */
+    private static final double MANIFEST_BYTES_PER_FILE_BYTE = 1.5;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -65,7 +71,7 @@ public final class ManifestCache {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
-        this.manifests = new ResidentManifests(node.memory());
+        this.manifests = new ResidentManifests(node.scheduler(), node.memory());
         this.forwardedPieces = new ForwardedPieces<>(node.scheduler(), node.memory());
         node.rpc().registerHandler(READ_PIECE, this::getPiece);
     }
@@ -76,10 +82,10 @@ public final class ManifestCache {
     }
 
     /**
-     * Like {@link #getManifest(Catalog, long)}, for a query that keeps the manifest alive after an eviction. A load is counted
+     * Returns the router of a retained version, for a query that keeps it alive after an eviction. A load is counted
      * until {@code queryEnd} completes, and waits for at most {@code timeout} for that memory.
      */
-    public LoadedManifest getManifest(Catalog catalog, long buildId, Duration timeout, CompletableFuture<?> queryEnd) {
+    public ShardRouter getRouter(Catalog catalog, long buildId, Duration timeout, CompletableFuture<?> queryEnd) {
         Blob blob = requireBlob(catalog, buildId);
         MemoryBudget.Reservation reservation = node.memory()
                 .reserveBytes(
@@ -87,21 +93,39 @@ public final class ManifestCache {
                         Math.min(MEMORY_BYTES_PER_FILE_BYTE * blob.size(), MAX_REQUEST_BYTES),
                         timeout);
         queryEnd.thenRun(reservation::close);
-        Optional<LoadedManifest> resident = manifests.findManifest(blob.name());
+        Optional<ShardRouter> resident = manifests.findRouter(blob.name());
         if (resident.isPresent()) {
             // Another query has loaded it meanwhile.
             reservation.close();
         }
-        return resident.orElseGet(() -> loadManifest(blob));
+        return resident.orElseGet(() -> loadManifest(blob).router());
+    }
+
+    /** Returns the summary of the shard to which the file {@code fileName} of a retained version belongs. */
+    public ShardSummary getSummary(Catalog catalog, String fileName) {
+        BuildKey build = catalog.getBuildKey(BlobNames.getOwnerId(fileName));
+        int shard = BlobNames.getIndex(fileName);
+        return manifests.findSummary(build.getManifestName(), shard).orElseGet(() -> {
+            Manifest manifest = getManifest(catalog, build.id()).manifest();
+            Map<Integer, ShardSummary> localSummaries = new HashMap<>();
+            for (int other = 0; other < manifest.getPlan().getShardCount(); other++) {
+                Blob index = catalog.blobs().get(build.getIndexName(other));
+                if (index != null && index.replicas().contains(node.getName())) {
+                    localSummaries.put(other, manifest.getSummary(other));
+                }
+            }
+            manifests.keepSummaries(build.getManifestName(), localSummaries);
+            return manifest.getSummary(shard);
+        });
     }
 
     private static Blob requireBlob(Catalog catalog, long buildId) {
         return catalog.requireBlob(catalog.getBuildKey(buildId).getManifestName());
     }
 
-    /** Returns the manifest of {@code build} if it is already loaded. Does not block. */
-    public Optional<LoadedManifest> findManifest(BuildKey build) {
-        return manifests.findManifest(build.getManifestName());
+    /** Returns the router of {@code build} if it is already loaded. Does not block. */
+    public Optional<ShardRouter> findRouter(BuildKey build) {
+        return manifests.findRouter(build.getManifestName());
     }
 
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
@@ -125,9 +149,10 @@ public final class ManifestCache {
         byte[] bytes = fetchBytes(blob);
         LoadedManifest loaded = node.scheduler().runWork(Scheduler.WorkClass.MANIFEST, () -> {
             Manifest manifest = Manifest.fromBytes(bytes);
-            return new LoadedManifest(manifest, new ShardRouter(manifest), MEMORY_BYTES_PER_FILE_BYTE * blob.size());
+            return new LoadedManifest(
+                    manifest, manifests.findRouter(blob.name()).orElseGet(() -> new ShardRouter(manifest)));
         });
-        manifests.addManifest(blob.name(), loaded);
+        manifests.addManifest(blob.name(), loaded, (long) (MANIFEST_BYTES_PER_FILE_BYTE * blob.size()));
         return loaded;
     }
 
@@ -234,8 +259,8 @@ public final class ManifestCache {
         return index <= 0 ? Optional.empty() : Optional.of(members.get((index - 1) / 2));
     }
 
-    /** A manifest with its router, and an estimate of their size. */
-    public record LoadedManifest(Manifest manifest, ShardRouter router, long memoryBytes) {}
+    /** A manifest with its router. */
+    public record LoadedManifest(Manifest manifest, ShardRouter router) {}
 
     private record PieceRequest(Blob blob, long position, int length) implements TrafficMeter.Metered {
         @Override

@@ -87,10 +87,7 @@ final class Scrubber {
         Catalog catalog = node.getCatalog();
         // A stale disk may hold the file of another build with the same id, which the manifest does not describe.
         if (catalog.blobs().containsKey(BlobNames.getSiblingName(name, BlobKind.INDEX))) {
-            ShardSummary summary = manifests
-                    .getManifest(catalog, BlobNames.getOwnerId(name))
-                    .manifest()
-                    .getSummary(BlobNames.getIndex(name));
+            ShardSummary summary = manifests.getSummary(catalog, name);
             CacheFileChecker.checkFile(store, name, summary, Scheduler.WorkClass.SCRUB);
         }
     }

@@ -33,10 +33,8 @@ public final class SplitPlanes {
     private final int dimension;
     private final int childCount;
 
-    /** The squared distance between two centres, and its inverse or 0, at {@code child * childCount + sibling}. */
+    /** The squared distances between the centres, as the rows of a lower triangular matrix. */
     private final double[] separations;
-
-    private final double[] inverseSeparations;
 
     /** How much farther, in squared distance, a row of each child can be from its centre than from another. */
     private final double[] assignmentErrors;
@@ -49,17 +47,15 @@ public final class SplitPlanes {
         this.centres = centres;
         childCount = radii.length;
         dimension = centres.length / childCount;
-        separations = new double[childCount * childCount];
-        inverseSeparations = new double[separations.length];
+        separations = new double[getRowOffset(childCount)];
         assignmentErrors = new double[childCount];
         // Two float32 sums of squares err by (dimension + 2) * 2^-24 each, and comparing them drops five more bits.
         double relativeError = (dimension + 64) * 0x1p-21;
         for (int child = 0; child < childCount; child++) {
             assignmentErrors[child] = relativeError * radii[child] * radii[child];
             float[] centre = Arrays.copyOfRange(centres, child * dimension, (child + 1) * dimension);
-            System.arraycopy(measureCentres(centre), 0, separations, child * childCount, childCount);
+            System.arraycopy(measureCentres(centre), 0, separations, getRowOffset(child), child + 1);
         }
-        Arrays.setAll(inverseSeparations, index -> separations[index] == 0 ? 0 : 1 / separations[index]);
     }
 
     /** Returns whether further planes may raise the squared distance {@code lowerBound} to {@code limit}. */
@@ -74,7 +70,15 @@ public final class SplitPlanes {
 
     /** Returns one child's part of {@link #getMemoryBytes}. */
     public static long estimateChildBytes(int dimension, int childCount) {
-        return (long) dimension * Float.BYTES + (2L * childCount + 1) * Double.BYTES;
+        return (long) dimension * Float.BYTES + (childCount + 3L) * Double.BYTES / 2;
+    }
+
+    private static int getRowOffset(int child) {
+        return child * (child + 1) / 2;
+    }
+
+    private double getSeparation(int child, int sibling) {
+        return separations[getRowOffset(Math.max(child, sibling)) + Math.min(child, sibling)];
     }
 
     private double[] measureCentres(float[] vector) {
@@ -124,9 +128,8 @@ public final class SplitPlanes {
         /** Returns a lower bound for the rows of {@code child} in constant time, from its plane with the nearest centre. */
         public double computeLowerBound(int child) {
             double offset = computeOffset(child, nearestChild);
-            return offset > 0
-                    ? offset * offset * inverseSeparations[child * childCount + nearestChild] * (1 - MARGIN)
-                    : 0;
+            double separation = getSeparation(child, nearestChild);
+            return offset > 0 && separation > 0 ? offset * offset / separation * (1 - MARGIN) : 0;
         }
 
         /** Returns a half-space that contains the rows of {@code child}. It stops improving at the squared distance {@code limit}. */
@@ -141,7 +144,7 @@ public final class SplitPlanes {
                 if (sibling < 0) {
                     break;
                 }
-                double separation = separations[child * childCount + sibling];
+                double separation = getSeparation(child, sibling);
                 double planeOffset = computeOffset(child, sibling);
                 double product = (shifts[sibling] - shifts[child]) / 2;
                 double determinant = squaredLength * separation - product * product;
@@ -184,7 +187,8 @@ public final class SplitPlanes {
             int farthest = -1;
             for (int sibling = 0; sibling < childCount; sibling++) {
                 double excess = childDistance - distances[sibling] - shifts[sibling];
-                double violation = excess * Math.abs(excess) * inverseSeparations[child * childCount + sibling];
+                double separation = excess > 0 ? getSeparation(child, sibling) : 0;
+                double violation = separation > 0 ? excess * excess / separation : 0;
                 if (violation > maxViolation) {
                     maxViolation = violation;
                     farthest = sibling;
@@ -201,8 +205,7 @@ public final class SplitPlanes {
             }
             for (int other = 0; other < childCount; other++) {
                 shifts[other] = keptWeight * shifts[other]
-                        + planeWeight
-                                * (separations[child * childCount + other] - separations[sibling * childCount + other]);
+                        + planeWeight * (getSeparation(child, other) - getSeparation(sibling, other));
             }
         }
 

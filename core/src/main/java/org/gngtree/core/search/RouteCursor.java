@@ -30,7 +30,7 @@ final class RouteCursor {
     Match findNextSubtree(double limit) {
         for (Entry entry = entries.poll(); entry != null && entry.lowerBound <= limit; entry = entries.poll()) {
             RouteNode node = entry.node;
-            if (!coversShard(node)) {
+            if (!node.overlapsShards(shards)) {
                 continue;
             }
             Halfspace halfspace = entry.siblings == null
@@ -43,7 +43,7 @@ final class RouteCursor {
             if (node.children().isEmpty()) {
                 return new Match(node, lowerBound, halfspace);
             }
-            if (shape.measureRegion(node.region()).lowerBound() <= limit) {
+            if (node.isRegionWithin(shape, limit)) {
                 enqueueChildren(node, halfspace, lowerBound, limit);
             }
         }
@@ -55,7 +55,7 @@ final class RouteCursor {
         SplitPlanes.ChildBounds bounds = planes == null ? null : planes.new ChildBounds(shape.getCentre(), halfspace);
         for (RouteNode child : node.children()) {
             double planeBound = bounds == null ? 0 : bounds.computeLowerBound(child.childIndex());
-            if (planeBound <= shape.getSquaredExtent(limit)) {
+            if (planeBound <= shape.getSquaredExtent(limit) && child.overlapsShards(shards)) {
                 // The extent of a box never shrinks, so a half-space that stays far within it is of no use.
                 boolean isBall = shape instanceof QueryShape.Ball;
                 boolean needsPlanes = isBall || SplitPlanes.isWorthRefining(planeBound, shape.getSquaredExtent(limit));
@@ -68,13 +68,12 @@ final class RouteCursor {
         }
     }
 
-    private boolean coversShard(RouteNode node) {
-        int shard = shards.nextSetBit(node.firstShard());
-        return shard >= 0 && shard <= node.lastShard();
-    }
-
     /** A subtree, a lower bound of the distance of its rows, and a half-space that contains them. */
-    record Match(RouteNode node, double lowerBound, Halfspace halfspace) {}
+    record Match(RouteNode node, double lowerBound, Halfspace halfspace) {
+        int getShard() {
+            return node.shards()[0];
+        }
+    }
 
     /** @param siblings null if the node keeps its parent's half-space */
     private record Entry(

@@ -1,43 +1,64 @@
 package org.gngtree.core.search;
 
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
-import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.shard.Manifest;
-import org.gngtree.core.shard.ShardPlan;
-import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
 
-/** Selects the shards for a query, and the subtrees within them, with a {@link RouteCursor}. Thread-safe. */
+/**
+ * Selects the shards for a query, and the subtrees within them, with a {@link RouteCursor}. A shard may be any set of subtrees.
+ * The router keeps the centres of the upper tree and the regions of its large nodes, and not its manifest. Thread-safe.
+ */
 public final class ShardRouter {
-    private final UpperTree upperTree;
-    private final ShardPlan plan;
+    private final int dimension;
+    private final long[] rowCounts;
+    private final long totalRowCount;
     private final @Nullable RouteNode root;
 
     public ShardRouter(Manifest manifest) {
-        upperTree = manifest.getUpperTree();
-        plan = manifest.getPlan();
+        dimension = manifest.getUpperTree().getDimension();
+        rowCounts = new long[manifest.getPlan().getShardCount()];
+        Arrays.setAll(rowCounts, manifest.getPlan()::getRowCount);
+        totalRowCount = Arrays.stream(rowCounts).sum();
         root = RouteNode.createRoot(manifest);
     }
 
-    /**
-     * Returns the shards to search first for the bound of a kNN query: the one that the query vector descends to, and
-     * its neighbours in depth-first order until they hold {@code k} rows. Other queries need none.
-     */
-    public BitSet selectSeedShards(Query query) {
-        query.checkDimension(upperTree.getDimension());
-        BitSet shards = new BitSet();
-        if (root != null && query instanceof Query.Knn knn) {
-            int shard = findHomeShard(knn.vector(), root);
-            for (long rowCount = 0;
-                    rowCount < knn.k() && !shards.get(shard);
-                    shard = (shard + 1) % plan.getShardCount()) {
-                shards.set(shard);
-                rowCount += plan.getRowCount(shard);
-            }
+    public long getRowCount() {
+        return totalRowCount;
+    }
+
+    public long countRows(BitSet shards) {
+        long rowCount = 0;
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+            rowCount += rowCounts[shard];
         }
-        return shards;
+        return rowCount;
+    }
+
+    public long estimateBytes() {
+        return (long) rowCounts.length * Long.BYTES + (root == null ? 0 : root.estimateBytes());
+    }
+
+    /** Returns the shards to search first for the bound of a kNN query: the nearest that hold k rows. Other queries need none. */
+    public BitSet selectSeedShards(Query query) {
+        return selectNearestShards(query, new BitSet(), query instanceof Query.Knn knn ? knn.k() : 0);
+    }
+
+    /** Returns the nearest shards outside {@code searchedShards}, until they hold {@code minRowCount} rows or none is left. */
+    public BitSet selectNearestShards(Query query, BitSet searchedShards, long minRowCount) {
+        BitSet remaining = createComplement(searchedShards);
+        RouteCursor cursor = openCursor(query, remaining);
+        BitSet selected = new BitSet();
+        for (long rowCount = 0; rowCount < minRowCount; ) {
+            RouteCursor.Match match = cursor.findNextSubtree(Double.POSITIVE_INFINITY);
+            if (match == null) {
+                break;
+            }
+            remaining.clear(match.getShard());
+            selected.set(match.getShard());
+            rowCount += rowCounts[match.getShard()];
+        }
+        return selected;
     }
 
     /**
@@ -46,44 +67,28 @@ public final class ShardRouter {
      * @param bound for a kNN query, rows with a greater squared distance are not hits; other queries ignore it
      */
     public BitSet selectShards(Query query, double bound) {
-        BitSet excluded = new BitSet();
-        excluded.set(0, plan.getShardCount());
+        BitSet excluded = createComplement(new BitSet());
         RouteCursor cursor = openCursor(query, excluded);
         QueryShape shape = QueryShape.of(query);
         double limit = new HitCollector(query, bound).getDistanceLimit();
         for (RouteCursor.Match match = cursor.findNextSubtree(limit);
                 match != null;
                 match = cursor.findNextSubtree(limit)) {
-            if (shape.measureRegion(match.node().region()).lowerBound() <= limit) {
-                excluded.clear(match.node().firstShard());
+            if (match.node().isRegionWithin(shape, limit)) {
+                excluded.clear(match.getShard());
             }
         }
-        excluded.flip(0, plan.getShardCount());
-        return excluded;
+        return createComplement(excluded);
     }
 
     RouteCursor openCursor(Query query, BitSet shards) {
-        query.checkDimension(upperTree.getDimension());
+        query.checkDimension(dimension);
         return new RouteCursor(root, QueryShape.of(query), shards);
     }
 
-    /** Follows the splitters, or the nearest centres of the regions if the splitters lead to a node without rows. */
-    private int findHomeShard(float[] vector, RouteNode rootNode) {
-        int treeNodeId = UpperTree.ROOT_NODE_ID;
-        for (Splitter splitter = upperTree.getSplitter(treeNodeId);
-                splitter != null;
-                splitter = upperTree.getSplitter(treeNodeId)) {
-            treeNodeId = upperTree.getChildNodeIds(treeNodeId)[splitter.findNearestChild(vector)];
-        }
-        if (plan.getShard(treeNodeId) != ShardPlan.NO_SHARD) {
-            return plan.getShard(treeNodeId);
-        }
-        RouteNode node = rootNode;
-        while (!node.children().isEmpty()) {
-            node = Collections.min(
-                    node.children(),
-                    Comparator.comparingDouble(child -> child.region().estimateCentreDistance(vector)));
-        }
-        return node.firstShard();
+    private BitSet createComplement(BitSet shards) {
+        BitSet complement = (BitSet) shards.clone();
+        complement.flip(0, rowCounts.length);
+        return complement;
     }
 }

@@ -28,7 +28,7 @@ interface VisitQueue {
             if (match == null) {
                 return null;
             }
-            int shard = Arrays.binarySearch(shardIndexes, match.node().firstShard());
+            int shard = Arrays.binarySearch(shardIndexes, match.getShard());
             return SubtreeVisit.create(
                     shard,
                     task.shards().get(shard).getSubtrees().get(match.node().subtreeIndex()),

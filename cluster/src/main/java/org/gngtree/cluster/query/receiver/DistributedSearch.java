@@ -26,7 +26,7 @@ import org.gngtree.core.search.ShardRouter;
  * Searches one version for the queries of one request. Each step is one call per worker for all queries.
  *
  * <ol>
- *   <li>A kNN query searches its nearest shard for a distance bound.
+ *   <li>A kNN query searches its nearest shard for a distance bound. While a filter leaves fewer than k hits, it searches ever more of the nearest shards.
  *   <li>Every query searches the shards that its bound does not exclude.
  *   <li>A range query with too many hits for an interactive reply reserves memory, and fetches them on the bulk connections.
  * </ol>
@@ -49,6 +49,9 @@ final class DistributedSearch {
     private final RequestMemory memory;
     private final List<QueryProgress> queries = new ArrayList<>();
 
+    /** The sum of {@link QueryProgress#getHitCount}. */
+    private long hitCount;
+
     DistributedSearch(
             Scheduler scheduler,
             Deadline deadline,
@@ -64,9 +67,9 @@ final class DistributedSearch {
         this.memory = memory;
     }
 
-    /** Returns the complete result of each query over the {@code rowCount} rows of the version. No kNN hit exceeds {@code bound}. */
-    List<QueryProgress> searchQueries(
-            ShardRouter router, long rowCount, List<Query> requested, double bound, QueryPlan plan) {
+    /** Returns the complete result of each query . No kNN hit exceeds {@code bound}. */
+    List<QueryProgress> searchQueries(ShardRouter router, List<Query> requested, double bound, QueryPlan plan) {
+        long rowCount = router.getRowCount();
         List<Query> knnQueries = new ArrayList<>(requested);
         knnQueries.removeIf(query -> !(query instanceof Query.Knn));
         reserveAnswers(knnQueries, rowCount);
@@ -111,19 +114,28 @@ final class DistributedSearch {
             queries.add(new QueryProgress(query, bound, dispatcher, memory));
             shardQueries.add(new ShardQuery(query, bound, router.selectSeedShards(query)));
         }
-        dispatcher.runQueries(
-                "seed",
-                plan.seeds() == QueryPlan.Seeds.ALL_REPLICAS ? spreadSeeds(shardQueries) : shardQueries,
-                plan,
-                index -> queries.get(index).getHits(),
-                part -> addPart(queries.get(part.queryIndex()), part));
-        List<ShardQuery> remainingShardQueries = new ArrayList<>();
-        for (QueryProgress query : queries) {
-            remainingShardQueries.add(query.createRemainingShardQuery(router));
+        runStep("seed", plan.seeds() == QueryPlan.Seeds.ALL_REPLICAS ? spreadSeeds(shardQueries) : shardQueries, plan);
+        while (true) {
+            List<ShardQuery> widerSeeds = queries.stream()
+                    .map(query -> query.createWiderSeedQuery(router))
+                    .toList();
+            if (widerSeeds.stream().allMatch(seed -> seed.shards().isEmpty())) {
+                break;
+            }
+            runStep("seed", widerSeeds, plan);
         }
-        dispatcher.runQueries(
+        runStep(
                 "search",
-                remainingShardQueries,
+                queries.stream()
+                        .map(query -> query.createRemainingShardQuery(router))
+                        .toList(),
+                plan);
+    }
+
+    private void runStep(String name, List<ShardQuery> shardQueries, QueryPlan plan) {
+        dispatcher.runQueries(
+                name,
+                shardQueries,
                 plan,
                 index -> queries.get(index).getHits(),
                 part -> addPart(queries.get(part.queryIndex()), part));
@@ -152,12 +164,17 @@ final class DistributedSearch {
 
     /** Refuses the request as soon as its answers are known to be too large, without waiting for other workers. */
     private void addPart(QueryProgress query, ShardQueryDispatcher.Part part) {
+        hitCount -= query.getHitCount();
         query.addPart(part);
-        long hitCount = 0;
-        for (QueryProgress progress : queries) {
-            hitCount += progress.getHitCount();
-        }
+        hitCount += query.getHitCount();
         QueryParser.checkHitCount(hitCount, queries.size(), version);
+    }
+
+    private BitSet takeDeferredShards(QueryProgress query) {
+        hitCount -= query.getHitCount();
+        BitSet shards = query.takeDeferredShards();
+        hitCount += query.getHitCount();
+        return shards;
     }
 
     private void runLargeSteps(List<QueryProgress> group) {
@@ -175,7 +192,7 @@ final class DistributedSearch {
     private void searchWithQuotas(QueryProgress query) {
         int limit = query.getQuery().getMaxHitCount();
         for (long quota = 0; query.hasDeferredShards(); ) {
-            BitSet shards = query.takeDeferredShards();
+            BitSet shards = takeDeferredShards(query);
             long share = ((long) limit - query.getHitCount()) / dispatcher.countWorkers(shards);
             quota = Math.min(limit, Math.max(2 * quota, share + share / 4 + 1));
             Query limited = query.getQuery().withPage(query.getQuery().getAfterId(), (int) quota);
@@ -202,7 +219,7 @@ final class DistributedSearch {
     private void searchInPages(List<QueryProgress> group) {
         List<Page> pages = new ArrayList<>();
         for (QueryProgress query : group) {
-            BitSet shards = query.takeDeferredShards();
+            BitSet shards = takeDeferredShards(query);
             int pageSize = 2 * query.getQuery().getMaxHitCount() / dispatcher.countWorkers(shards)
                     + EXTRA_PAGE_HIT_COUNT / group.size();
             pages.add(Page.create(query, query.getQuery().getAfterId(), pageSize, shards));

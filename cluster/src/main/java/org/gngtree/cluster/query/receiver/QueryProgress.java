@@ -14,6 +14,9 @@ import org.gngtree.core.search.ShardRouter;
 
 /** What the receiving node knows of one query's answer so far. Used by one thread at a time. */
 final class QueryProgress {
+    /** Each further seed step searches this many times the rows of the steps before it. */
+    private static final int SEED_GROWTH = 8;
+
     private final Query query;
     private final double initialBound;
     private final ShardQueryDispatcher dispatcher;
@@ -50,9 +53,25 @@ final class QueryProgress {
         accumulator.addHits(hits);
     }
 
+    /** Returns a shard query for the next nearest shards if this is a kNN query without a bound, unless they are most of the version. */
+    ShardQuery createWiderSeedQuery(ShardRouter router) {
+        long rowCount = SEED_GROWTH * router.countRows(searchedShards);
+        boolean needsSeeds = query instanceof Query.Knn
+                && getBound() == Double.POSITIVE_INFINITY
+                && 2 * rowCount < router.getRowCount();
+        return new ShardQuery(
+                query,
+                getBound(),
+                needsSeeds ? router.selectNearestShards(query, searchedShards, rowCount) : new BitSet());
+    }
+
+    private double getBound() {
+        return Math.min(initialBound, getHits().getBound(query));
+    }
+
     /** Returns the shard query for the shards that are not searched yet and that the hits so far do not exclude. */
     ShardQuery createRemainingShardQuery(ShardRouter router) {
-        double bound = Math.min(initialBound, getHits().getBound(query));
+        double bound = getBound();
         BitSet shards = router.selectShards(query, bound);
         shards.andNot(searchedShards);
         return new ShardQuery(query, bound, shards);

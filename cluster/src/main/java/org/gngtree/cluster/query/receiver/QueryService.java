@@ -43,6 +43,7 @@ import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.ShardRouter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,14 +212,14 @@ public final class QueryService {
         }
         SnapshotKey snapshotKey = snapshot.createKey();
         BuildKey build = snapshotKey.build();
-        ManifestCache.LoadedManifest manifest = manifests
-                .findManifest(build)
-                .orElseGet(() -> deadline.runWithDeadline(() -> manifests.getManifest(
+        ShardRouter router = manifests
+                .findRouter(build)
+                .orElseGet(() -> deadline.runWithDeadline(() -> manifests.getRouter(
                         snapshot.catalog(), build.id(), Deadline.MAX_TIMEOUT, deadline.getClosure())));
         return new SnapshotSearch(
                 node.scheduler(),
                 snapshot,
-                manifest,
+                router,
                 deadline,
                 queries.size() > 1 ? batchAdmission : admission,
                 memory -> new ShardQueryDispatcher(

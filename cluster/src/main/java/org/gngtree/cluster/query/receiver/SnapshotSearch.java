@@ -9,15 +9,15 @@ import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.ShardRouter;
 
 /** The searches of one request, which share a snapshot, a deadline and an admission. Thread-safe. */
 public final class SnapshotSearch {
     private final Scheduler scheduler;
     private final Snapshot snapshot;
-    private final ManifestCache.LoadedManifest manifest;
+    private final ShardRouter router;
     private final Deadline deadline;
     private final QueryAdmission admission;
     private final Function<RequestMemory, ShardQueryDispatcher> dispatcherFactory;
@@ -25,13 +25,13 @@ public final class SnapshotSearch {
     SnapshotSearch(
             Scheduler scheduler,
             Snapshot snapshot,
-            ManifestCache.LoadedManifest manifest,
+            ShardRouter router,
             Deadline deadline,
             QueryAdmission admission,
             Function<RequestMemory, ShardQueryDispatcher> dispatcherFactory) {
         this.scheduler = scheduler;
         this.snapshot = snapshot;
-        this.manifest = manifest;
+        this.router = router;
         this.deadline = deadline;
         this.admission = admission;
         this.dispatcherFactory = dispatcherFactory;
@@ -66,7 +66,7 @@ public final class SnapshotSearch {
     }
 
     long getRowCount() {
-        return manifest.manifest().getRowCount();
+        return router.getRowCount();
     }
 
     private List<QueryProgress> searchQueries(
@@ -78,6 +78,6 @@ public final class SnapshotSearch {
                         snapshot.version().number(),
                         admitter,
                         memory)
-                .searchQueries(manifest.router(), getRowCount(), queries, bound, plan);
+                .searchQueries(router, queries, bound, plan);
     }
 }

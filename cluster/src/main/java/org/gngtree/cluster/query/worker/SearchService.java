@@ -1,6 +1,5 @@
 package org.gngtree.cluster.query.worker;
 
-import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongBiFunction;
@@ -25,7 +24,7 @@ import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.search.ShardRouter;
 
 /**
  * The worker's side of a query: admits each call, and starts a {@link WorkerSearch}. A search with resident indexes and row files
@@ -95,25 +94,19 @@ public final class SearchService {
                 .admitJob(
                         ReplyAdmission.getMaxBacklog(purpose),
                         !isInteractive || request.shardQueries().size() > 1);
-        Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.getBuild());
+        Optional<ShardRouter> router = manifests.findRouter(request.getBuild());
         SearchWaves waves = SearchWaves.planWaves(
                 request.shardQueries(),
                 new SearchWaves.Limits(
                         isInteractive ? SearchMethods.getHitLimit(request) : Integer.MAX_VALUE,
                         node.scheduler().getCoreCount() + EXTRA_SCAN_COUNT,
                         node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT,
-                        shards ->
-                                manifest.isPresent() ? countRows(manifest.get().manifest(), shards) : Long.MAX_VALUE));
+                        shards -> router.isPresent() ? router.get().countRows(shards) : Long.MAX_VALUE));
         // The pages and quotas of a large search need its exact hits.
         DeferredRowCollector deferredRows = new DeferredRowCollector(
                 request.shardQueries(), method.equals(SearchMethods.SEARCH) ? DeferredRowCollector.MAX_ROW_COUNT : 0);
         WorkerSearch.Options options = new WorkerSearch.Options(
-                purpose,
-                startNanoTime + request.timeoutNanos(),
-                hitLimit,
-                waves,
-                deferredRows,
-                manifest.map(ManifestCache.LoadedManifest::router).orElse(null));
+                purpose, startNanoTime + request.timeoutNanos(), hitLimit, waves, deferredRows, router.orElse(null));
         Runnable removeCall = runningRequests.addCall(request.requestId(), job::isProgressing, job::cancelSteps);
         return admission
                 .startReply(purpose, waves.cost(), new WorkerSearch(services, request, options, job)::startSearch)
@@ -122,13 +115,5 @@ public final class SearchService {
                         results,
                         deferredRows.listRows(results),
                         node.scheduler().getNanoTime() - startNanoTime));
-    }
-
-    private static long countRows(Manifest manifest, BitSet shards) {
-        long rowCount = 0;
-        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
-            rowCount += manifest.getSummary(shard).getRowCount();
-        }
-        return rowCount;
     }
 }
