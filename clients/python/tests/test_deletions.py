@@ -32,3 +32,18 @@ def test_pending_deletion_is_polled(monkeypatch):
 
     assert delete_rows(caller, "/datasets/d", PERSON_FILTER, dry_run=False) == Deletion(4, 2)
     assert [call.args[0].path for call in caller.execute_request.call_args_list[1:]] == ["/datasets/d/deletions/4"] * 2
+
+
+def test_pinned_version_outlasts_the_retention_and_blocks_the_erasure(client, new_dataset):
+    new_dataset.import_rows([[0.5], [1.5]], attributes={"person": ["a", "b"]})
+    version = client.wait_for_build(new_dataset.submit_build().id).version
+    assert new_dataset.pin_version(version).versions[0].pinned
+    new_dataset.delete_rows(PERSON_FILTER)
+    for _ in range(2):
+        client.wait_for_build(new_dataset.submit_build().id)
+
+    assert new_dataset.search([0], 1, version=version).ids.tolist() == [1]
+    status = new_dataset.get_erasure_status()
+    assert (status.pending_row_count, status.blocking_versions) == (1, [version])
+    assert version not in [retained.version for retained in new_dataset.unpin_version(version).versions]
+    assert new_dataset.recover_deletions(apply=True) == Deletion(status.revision, 0)

@@ -3,7 +3,7 @@
 from ._candidates import Candidate, CandidateList
 from ._client import Client
 from ._dataset import Dataset
-from ._deletions import Deletion
+from ._deletions import Deletion, ErasureStatus
 from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, UnavailableError
 from ._orphans import OrphanedFile, OrphanList, Orphans
 from ._records import Build, DatasetStatus, ImportedFile, OpenImport, Version
@@ -19,6 +19,7 @@ __all__ = [
     "Dataset",
     "DatasetStatus",
     "Deletion",
+    "ErasureStatus",
     "GngTreeError",
     "Hits",
     "ImportedFile",

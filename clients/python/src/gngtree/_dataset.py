@@ -15,7 +15,7 @@ from ._arrays import round_to_float32
 from ._attributes import AttributeTable, list_attribute_columns, split_table
 from ._candidates import CandidateList, create_vector_request, parse_candidates
 from ._columns import ColumnOptions, bind_queries, bind_rows
-from ._deletions import Deletion, delete_rows
+from ._deletions import Deletion, ErasureStatus, delete_rows, fetch_erasure_status, recover_deletions
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
 from ._filters import Filter, encode_filter
@@ -32,7 +32,7 @@ from ._records import (
     parse_dataset_status,
     parse_imported_file,
 )
-from ._request import Request, create_idempotency_header, encode_json
+from ._request import Request, create_idempotency_header, create_write, encode_json
 from ._results import Hits, Neighbors, merge_pages, stack_neighbors
 from ._revisions import KnownRevisions
 from ._search import QuerySender, collect_hits, iterate_neighbors, iterate_pages
@@ -153,6 +153,22 @@ class Dataset:
         With `dry_run`, it only counts them.
         """
         return delete_rows(self._caller, self._path, encode_filter(filter), dry_run)
+
+    def get_erasure_status(self) -> ErasureStatus:
+        """Tells whether deleted rows are still on a disk, and what keeps them there."""
+        return fetch_erasure_status(self._caller, self._path)
+
+    def recover_deletions(self, *, apply: bool) -> Deletion:
+        """Applies or discards the deletions that a restore has lost, after which the dataset answers again."""
+        return recover_deletions(self._caller, self._path, apply)
+
+    def pin_version(self, version: int) -> DatasetStatus:
+        """Exempts a retained version from the retention."""
+        return self._fetch_status(create_write("PUT", f"{self._path}/pins/{version:d}"))
+
+    def unpin_version(self, version: int) -> DatasetStatus:
+        """Subjects a version to the retention again, which can retire it at once."""
+        return self._fetch_status(create_write("DELETE", f"{self._path}/pins/{version:d}"))
 
     def submit_build(
         self,

@@ -1,7 +1,7 @@
-"""Deletions of rows."""
+"""Deletions of rows, and their erasure."""
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 
 from ._failover import FailoverCaller
 from ._records import JsonObject
@@ -16,6 +16,31 @@ class Deletion:
 
     revision: int
     deleted_row_count: int
+
+
+@dataclass(frozen=True)
+class ErasureStatus:
+    """What keeps deleted rows on the disks. All of them are erased once `pending_row_count` is 0."""
+
+    revision: int
+    pending_row_count: int
+    blocking_versions: list[int]
+    blocking_builds: list[int]
+    compacting_row_count: int
+    blocking_nodes: list[str]
+    unreachable_nodes: list[str]
+    blocking_orphans: list[int]
+
+
+def fetch_erasure_status(caller: FailoverCaller, dataset_path: str) -> ErasureStatus:
+    reply = caller.execute_request(Request("GET", f"{dataset_path}/erasure"))
+    return ErasureStatus(**{field.name: reply[field.name] for field in fields(ErasureStatus)})
+
+
+def recover_deletions(caller: FailoverCaller, dataset_path: str, apply: bool) -> Deletion:
+    path = f"{dataset_path}/recover-deletions?apply={'true' if apply else 'false'}"
+    reply = caller.execute_request(create_write("POST", path))
+    return Deletion(reply["revision"], reply["deleted_row_count"])
 
 
 def delete_rows(caller: FailoverCaller, dataset_path: str, row_filter: JsonObject | None, dry_run: bool) -> Deletion:

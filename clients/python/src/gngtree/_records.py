@@ -15,6 +15,7 @@ class Version:
     build_id: int
     row_count: int
     tree_digest: str
+    pinned: bool = False
 
 
 @dataclass(frozen=True)

@@ -28,6 +28,12 @@ public interface DatasetApi {
         return rollBackDataset(dataset, version, false, idempotencyKey);
     }
 
+    /** {@code PUT /v1/datasets/{name}/pins/{version}}: exempts a retained version from the retention. */
+    DatasetStatus pinVersion(String dataset, long version, @Nullable String idempotencyKey);
+
+    /** {@code DELETE /v1/datasets/{name}/pins/{version}}: retires the version at once if it is beyond the retention. */
+    DatasetStatus unpinVersion(String dataset, long version, @Nullable String idempotencyKey);
+
     /** {@code GET /v1/datasets/{name}/files}: returns {@code {"files": [...]}} in id order. */
     List<ImportedFile> listFiles(String dataset);
 

@@ -91,5 +91,10 @@ public record DatasetStatus(
     }
 
     /** A retained version. After a rollback, two versions have the same {@code buildId}. */
-    public record Version(long version, long buildId, long rowCount, String treeDigest) {}
+    public record Version(long version, long buildId, long rowCount, String treeDigest, boolean pinned) {
+        /** Describes a version that is not pinned. */
+        public Version(long version, long buildId, long rowCount, String treeDigest) {
+            this(version, buildId, rowCount, treeDigest, false);
+        }
+    }
 }

@@ -2,7 +2,7 @@ package org.gngtree.api;
 
 import org.jspecify.annotations.Nullable;
 
-/** The operations that delete single rows. The contract of {@link ClusterApi} applies. */
+/** The operations that delete and erase single rows. The contract of {@link ClusterApi} applies. */
 public interface DeletionApi {
     /**
      * {@code POST /v1/datasets/{name}/deletions}: hides the rows that match a filter in every version, and omits them from later builds. It
@@ -12,4 +12,13 @@ public interface DeletionApi {
 
     /** {@code GET /v1/datasets/{name}/deletions/{revision}}. */
     Deletion getDeletion(String dataset, long revision);
+
+    /** {@code GET /v1/datasets/{name}/erasure}. */
+    ErasureStatus getErasureStatus(String dataset);
+
+    /**
+     * {@code POST /v1/datasets/{name}/recover-deletions?apply=B}: decides about the deletions that a restore or a forced recovery has lost, after
+     * which the dataset answers again. It deletes their rows if {@code apply} is true, and otherwise keeps those that are not erased.
+     */
+    Deletion recoverDeletions(String dataset, boolean apply, @Nullable String idempotencyKey);
 }

@@ -104,6 +104,51 @@ final class DatasetCommands {
         }
     }
 
+    @Command(
+            name = "erasure-status",
+            description = "Show whether deleted rows are still on a disk, and what keeps them there.")
+    void showErasure(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.getErasureStatus(name));
+        }
+    }
+
+    @Command(
+            name = "recover-deletions",
+            description = "Apply or discard the deletions that a restore or a forced recovery has lost.")
+    void recoverDeletions(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @ArgGroup(multiplicity = "1") RecoveryChoice choice,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.recoverDeletions(name, choice.applies, null));
+        }
+    }
+
+    @Command(name = "pin", description = "Exempt a version from the retention.")
+    void pinVersion(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Option(names = "--version", required = true, paramLabel = "V", description = "The retained version.")
+                    long version,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.pinVersion(name, version, null));
+        }
+    }
+
+    @Command(name = "unpin", description = "Subject a version to the retention again, which can retire it at once.")
+    void unpinVersion(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Option(names = "--version", required = true, paramLabel = "V", description = "The pinned version.")
+                    long version,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.unpinVersion(name, version, null));
+        }
+    }
+
     @Command(name = "retention", description = "Set how many versions are kept.")
     void setRetention(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
@@ -132,5 +177,13 @@ final class DatasetCommands {
         try (GngTreeClient client = connection.createClient()) {
             console.printResult(client.rollBackDataset(name, version, allowsRemovedFiles, null));
         }
+    }
+
+    static final class RecoveryChoice {
+        @Option(names = "--apply", required = true, description = "Delete their rows again.")
+        boolean applies;
+
+        @Option(names = "--discard", required = true, description = "Serve their rows again, unless those are erased.")
+        boolean discards;
     }
 }

@@ -2,14 +2,24 @@ package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.gngtree.api.Answer;
 import org.gngtree.api.Filter;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.client.GngTreeClient;
+import org.gngtree.core.data.Buffers;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -46,6 +56,43 @@ class DeletionIT extends ImportFixture {
         }
     }
 
+    /** The search covers the files of all nodes, with their logs, their audit entries and the catalog. */
+    @Test
+    void erasedRowIsInNoFileOfTheCluster() throws Exception {
+        String label = "specimen-" + UUID.randomUUID();
+        byte[] vector = Buffers.encode(
+                2 * Float.BYTES, buffer -> buffer.putFloat(1234.567f).putFloat(-765.4321f));
+        Path file =
+                writeFile("a.csv", "x,y,specimen\n0.5,0.25,first\n1234.567,-765.4321," + label + "\n1.5,2.5,last\n");
+        assertRowCount(runImport(file, "--label-column=specimen"), 3);
+        buildIndex();
+        runCommand("pin", "--version=1").assertSuccess();
+        runCommand("retention", "--versions=1").assertSuccess();
+        runCommand("delete-rows", "--filter", Filter.createEqual("label", label).toString())
+                .assertSuccess();
+        buildIndex();
+
+        assertThat(runCommand("erasure-status").parseJson().get("blocking_versions"))
+                .hasToString("[1]");
+        assertThat(findFiles(vector)).isNotEmpty();
+        assertThat(findFiles(label.getBytes(StandardCharsets.UTF_8))).isNotEmpty();
+        runCommand("unpin", "--version=1").assertSuccess();
+        try (GngTreeClient client = createClient()) {
+            for (long startNanos = System.nanoTime();
+                    client.getErasureStatus(dataset).pendingRowCount() > 0;
+                    Thread.sleep(500)) {
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                        .as(client.getErasureStatus(dataset).toString())
+                        .isLessThan(Duration.ofMinutes(5));
+            }
+            assertThat(client.runQuery(dataset, QueryRequest.createKnn(new float[2], 3))
+                            .labels())
+                    .containsExactly("first", "last");
+        }
+        assertThat(findFiles(vector)).isEmpty();
+        assertThat(findFiles(label.getBytes(StandardCharsets.UTF_8))).isEmpty();
+    }
+
     @Test
     void invalidFilterIsRefused() throws IOException {
         assertRowCount(runImport(writeRows("a.csv", 0), "--vector-column=x", "--attribute-column=person"), 300);
@@ -54,6 +101,22 @@ class DeletionIT extends ImportFixture {
         runCommand("delete-rows", "--filter", "person=p1").assertFailure("filter is invalid JSON");
         runCommand("delete-rows", "--filter", "{\"person\": {\"eq\": 1}}").assertFailure("filter.person.eq is 1");
         assertRowCount(runCommand("status"), 300);
+    }
+
+    /** Returns the files of the cluster that contain {@code pattern}. */
+    private List<File> findFiles(byte[] pattern) throws IOException {
+        List<File> matches = new ArrayList<>();
+        for (File file : FileUtils.listFiles(directory.resolveSibling("cluster").toFile(), null, true)) {
+            try {
+                if (Files.readString(file.toPath(), StandardCharsets.ISO_8859_1)
+                        .contains(new String(pattern, StandardCharsets.ISO_8859_1))) {
+                    matches.add(file);
+                }
+            } catch (NoSuchFileException _) {
+                // A deleted file has no contents.
+            }
+        }
+        return matches;
     }
 
     private Path writeRows(String fileName, int firstRow) throws IOException {

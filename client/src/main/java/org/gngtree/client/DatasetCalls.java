@@ -49,6 +49,22 @@ public sealed interface DatasetCalls extends DatasetApi permits GngTreeClient {
     }
 
     @Override
+    default DatasetStatus pinVersion(String dataset, long version, @Nullable String idempotencyKey) {
+        return getConnection()
+                .getDatasetCaller()
+                .fetchStatus(ApiCall.createForDataset("PUT", dataset, "/pins/" + version)
+                        .withIdempotencyKey(idempotencyKey));
+    }
+
+    @Override
+    default DatasetStatus unpinVersion(String dataset, long version, @Nullable String idempotencyKey) {
+        return getConnection()
+                .getDatasetCaller()
+                .fetchStatus(ApiCall.createForDataset("DELETE", dataset, "/pins/" + version)
+                        .withIdempotencyKey(idempotencyKey));
+    }
+
+    @Override
     default List<ImportedFile> listFiles(String dataset) {
         record FileList(List<ImportedFile> files) {}
         return getConnection()

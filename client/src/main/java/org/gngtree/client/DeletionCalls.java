@@ -4,6 +4,7 @@ import java.util.concurrent.TimeUnit;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionApi;
 import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.ErasureStatus;
 import org.gngtree.api.Filter;
 import org.jspecify.annotations.Nullable;
 
@@ -37,5 +38,17 @@ public sealed interface DeletionCalls extends DeletionApi permits GngTreeClient 
     default Deletion getDeletion(String dataset, long revision) {
         return getConnection()
                 .fetchRecord(ApiCall.createForDataset("GET", dataset, "/deletions/" + revision), Deletion.class);
+    }
+
+    @Override
+    default ErasureStatus getErasureStatus(String dataset) {
+        return getConnection().fetchRecord(ApiCall.createForDataset("GET", dataset, "/erasure"), ErasureStatus.class);
+    }
+
+    @Override
+    default Deletion recoverDeletions(String dataset, boolean apply, @Nullable String idempotencyKey) {
+        ApiCall call = ApiCall.createForDataset("POST", dataset, "/recover-deletions?apply=" + apply);
+        return getConnection()
+                .fetchRecord(call.withIdempotencyKey(idempotencyKey).markLongRunning(), Deletion.class);
     }
 }

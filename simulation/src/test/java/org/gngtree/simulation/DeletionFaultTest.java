@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Imports, deletes, builds and rolls back under the random faults of the simulation. Each answer must be that of a scan at its revision,
- * which must include every deletion that was complete when the query started.
+ * which must include every deletion that was complete when the query started. Compactions run throughout, and two last builds must erase all deleted rows.
  */
 class DeletionFaultTest {
     private static final Duration FAULT_DURATION = Duration.ofMinutes(4);
@@ -55,6 +55,9 @@ class DeletionFaultTest {
         scenario.runWithVersion(() -> {
             runClientsUnderFaults();
             scenario.scripted.convergence.awaitNodes();
+            scenario.buildVersion();
+            scenario.buildVersion();
+            scenario.awaitErasure();
             scenario.scripted.convergence.awaitStorage();
 
             assertThat(answerChecks).isNotEmpty();

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.BuildRequest;
@@ -23,11 +27,15 @@ import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.ErasureStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.simulation.cluster.Client;
@@ -251,6 +259,50 @@ final class DeletionScenario {
         }
     }
 
+    ErasureStatus getErasureStatus() {
+        return client.callWithRetries("erasure", api -> api.getErasureStatus(DATASET));
+    }
+
+    /** Waits for the status that reports the erasure, and then searches every file for the vectors and labels of the deleted rows. */
+    void awaitErasure() {
+        scripted.convergence.waitUntilResolved(
+                "erasure",
+                () -> Optional.of(getErasureStatus())
+                        .filter(status -> status.pendingRowCount() > 0)
+                        .map(ErasureStatus::toString)
+                        .orElse(null));
+        assertThat(findDeletedRows()).isEmpty();
+    }
+
+    /** Returns the names of the files with the vector or the label of a deleted row, of which it samples every seventh. */
+    List<String> findDeletedRows() {
+        List<String> patterns = LongStream.range(0, model.countRows())
+                .filter(id -> id % 7 == 0 && model.isDeleted(id, revision))
+                .boxed()
+                .flatMap(id -> Stream.of(
+                        new String(encodeVector(id), StandardCharsets.ISO_8859_1), DeletionModel.createLabel(id)))
+                .toList();
+        Map<String, String> contentsByName = new TreeMap<>();
+        cluster.getNodes()
+                .forEach(node -> node.getMachine()
+                        .getDisk()
+                        .getFiles()
+                        .forEach((name, file) -> contentsByName.put(
+                                node.getName() + "/" + name,
+                                new String(file.getContents(), StandardCharsets.ISO_8859_1))));
+        return contentsByName.keySet().stream()
+                .filter(name -> patterns.stream().anyMatch(contentsByName.get(name)::contains))
+                .toList();
+    }
+
+    List<Chunk> listChunks() {
+        return cluster.getCommittedCatalog().requireDataset(DATASET).input().listChunks(Long.MAX_VALUE);
+    }
+
+    void setRetention(int versionCount) {
+        client.callWithRetries("retention", api -> api.setRetention(DATASET, versionCount, null));
+    }
+
     void destroyFile(String name) {
         cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(name));
     }
@@ -261,5 +313,16 @@ final class DeletionScenario {
 
     String createKey() {
         return "key-" + keyCount++;
+    }
+
+    /** Destroys two shards of each version. Their rebuild is bit for bit, which needs exactly the rows of that version. */
+    void checkShardRepair() {
+        cluster.getCommittedCatalog().blobs().keySet().stream()
+                .filter(name -> BlobKind.INDEX.matchesName(name) && BlobNames.getIndex(name) < 2)
+                .flatMap(name -> Stream.of(name, BlobNames.getSiblingName(name, BlobKind.ROWS)))
+                .forEach(this::destroyFile);
+        scripted.convergence.awaitStorage();
+        verifyVersions();
+        checkReads(client.drawNode());
     }
 }

@@ -11,14 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportedFile;
-import org.gngtree.cluster.catalog.BlobKind;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -69,14 +66,7 @@ class DeletionTest {
             scenario.deletePersons("p0", "scattered");
             scenario.buildVersion();
             scenario.deletePersons("p9", "p10");
-            cluster.getCommittedCatalog().blobs().keySet().stream()
-                    .filter(name -> BlobKind.INDEX.matchesName(name) && BlobNames.getIndex(name) < 2)
-                    .flatMap(name -> Stream.of(name, BlobNames.getSiblingName(name, BlobKind.ROWS)))
-                    .forEach(scenario::destroyFile);
-
-            scenario.scripted.convergence.awaitStorage();
-            scenario.verifyVersions();
-            scenario.checkReads(client.drawNode());
+            scenario.checkShardRepair();
         });
     }
 

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +27,26 @@ public final class BlobNames {
     /** The name has the {@link Catalog#computeDatasetKey}, so that a catalog which lacks the file can tell whose rows it deletes. */
     public static String getEditName(long ownerId, String datasetKey, long contentHash) {
         return getPrefix(ownerId, BlobKind.EDIT, 0) + "-" + datasetKey + "-" + Long.toHexString(contentHash);
+    }
+
+    /**
+     * Returns the name of a file that a compaction writes for the rows from {@code firstId} on. It states their dataset and their first id, so
+     * that a catalog which still lists the replaced chunk can find it.
+     */
+    public static String getReplacementName(
+            long ownerId, BlobKind kind, int index, String datasetKey, long firstId, long contentHash) {
+        return getPrefix(ownerId, kind, index) + "-" + datasetKey + "-" + firstId + "-" + Long.toHexString(contentHash);
+    }
+
+    /** Returns the key in the name of an edit file, or of a chunk or column file that a compaction has written. */
+    public static Optional<String> findDatasetKey(String name) {
+        String[] parts = name.split("-", -1);
+        return parts.length > 4 && !BlobKind.PARTIAL.matchesName(name) ? Optional.of(parts[3]) : Optional.empty();
+    }
+
+    /** Returns the first id in a name of {@link #getReplacementName}. */
+    public static long getFirstId(String replacementName) {
+        return Long.parseLong(replacementName.split("-", -1)[4]);
     }
 
     /** Returns the name of the partial file of {@code chunkName} whose rows have the row checksum {@code contentHash}. */
@@ -68,7 +89,7 @@ public final class BlobNames {
         return Integer.parseInt(name.split("-", -1)[2]);
     }
 
-    static long getContentHash(String name) {
+    public static long getContentHash(String name) {
         return Long.parseUnsignedLong(name, name.lastIndexOf('-') + 1, name.length(), 16);
     }
 }

@@ -282,7 +282,8 @@ public record Catalog(
                         version.number(),
                         version.buildId(),
                         requireBuild(version.buildId()).specification().rowCount(),
-                        version.treeDigest()))
+                        version.treeDigest(),
+                        dataset.pinnedVersions().contains(version.number())))
                 .toList();
         DatasetSchema schema = dataset.getSchema();
         return new DatasetStatus(

@@ -240,6 +240,11 @@ public final class CatalogEditor {
         if (countsRevisions && DatasetRevisions.hasFileChange(base, dataset)) {
             advanceDatasetRevision(dataset.name());
         }
+        putCompactedDataset(dataset);
+    }
+
+    /** Like {@link #putDataset}, but a file that has lost its last chunk is no change of the rows. */
+    void putCompactedDataset(Dataset dataset) {
         datasets = datasets.plus(dataset.name(), dataset);
         Dataset previous = base.datasets().getOrDefault(dataset.name(), dataset);
         for (Version version : previous.versions()) {

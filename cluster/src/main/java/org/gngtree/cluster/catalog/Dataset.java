@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The imported files, the retained versions in ascending order, and the recurring build.
  *
  * @param lastVersionNumber the highest version number used so far
+ * @param pinnedVersions the numbers of the versions that the retention does not retire; absent up to catalog format 5
  */
 public record Dataset(
         String name,
@@ -22,9 +24,14 @@ public record Dataset(
         int retainedVersionCount,
         long lastVersionNumber,
         List<Version> versions,
-        @Nullable Schedule schedule) {
+        @Nullable Schedule schedule,
+        List<Long> pinnedVersions) {
 
     public static final int DEFAULT_RETAINED_VERSION_COUNT = 2;
+
+    public Dataset {
+        pinnedVersions = Objects.requireNonNullElse(pinnedVersions, List.of());
+    }
 
     static Dataset createEmpty(String name, int dimension, Tombstone tombstone) {
         return new Dataset(
@@ -34,7 +41,8 @@ public record Dataset(
                 DEFAULT_RETAINED_VERSION_COUNT,
                 tombstone.lastVersionNumber(),
                 List.of(),
-                null);
+                null,
+                List.of());
     }
 
     /** Until an import declares a schema, it consists of the first column names that an earlier release has recorded. */
@@ -93,24 +101,54 @@ public record Dataset(
     }
 
     Dataset withInput(DatasetInput newInput) {
-        return new Dataset(name, dimension, newInput, retainedVersionCount, lastVersionNumber, versions, schedule);
+        return new Dataset(
+                name, dimension, newInput, retainedVersionCount, lastVersionNumber, versions, schedule, pinnedVersions);
     }
 
     Dataset withSchedule(@Nullable Schedule newSchedule) {
-        return new Dataset(name, dimension, input, retainedVersionCount, lastVersionNumber, versions, newSchedule);
+        return new Dataset(
+                name, dimension, input, retainedVersionCount, lastVersionNumber, versions, newSchedule, pinnedVersions);
     }
 
     Dataset appendVersion(long numberFloor, long buildId, int shardCount, String treeDigest) {
         long number = Math.max(lastVersionNumber, numberFloor) + 1;
         List<Version> allVersions = new ArrayList<>(versions);
         allVersions.add(new Version(number, buildId, shardCount, treeDigest));
-        return new Dataset(name, dimension, input, retainedVersionCount, number, allVersions, schedule)
+        return new Dataset(name, dimension, input, retainedVersionCount, number, allVersions, schedule, pinnedVersions)
                 .retainVersions(retainedVersionCount);
     }
 
     Dataset retainVersions(int count) {
-        List<Version> retained = List.copyOf(versions.subList(Math.max(0, versions.size() - count), versions.size()));
-        return new Dataset(name, dimension, input, count, lastVersionNumber, retained, schedule);
+        List<Version> retained = IntStream.range(0, versions.size())
+                .filter(index -> index >= versions.size() - count
+                        || pinnedVersions.contains(versions.get(index).number()))
+                .mapToObj(versions::get)
+                .toList();
+        return new Dataset(name, dimension, input, count, lastVersionNumber, retained, schedule, pinnedVersions);
+    }
+
+    /** Retires the versions that are neither among {@code numbers} nor within the retention. */
+    Dataset withPinnedVersions(List<Long> numbers) {
+        return new Dataset(name, dimension, input, retainedVersionCount, lastVersionNumber, versions, schedule, numbers)
+                .retainVersions(retainedVersionCount);
+    }
+
+    /** Retires {@code retired}, even if they are pinned. */
+    Dataset withoutVersions(List<Version> retired) {
+        List<Version> retained =
+                versions.stream().filter(version -> !retired.contains(version)).toList();
+        return new Dataset(
+                name,
+                dimension,
+                input,
+                retainedVersionCount,
+                lastVersionNumber,
+                retained,
+                schedule,
+                retained.stream()
+                        .map(Version::number)
+                        .filter(pinnedVersions::contains)
+                        .toList());
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.List;
 import java.util.Set;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -96,6 +97,34 @@ public final class DatasetCommands {
                 editor.putDataset(changed);
                 return changed.lastVersionNumber();
             });
+        }
+    }
+
+    /** Exempts a version from the retention, or ends that. The key stops a delayed duplicate from undoing a later change. */
+    public record SetPin(String key, String dataset, long version, boolean pinned) implements Command {
+        private static final int MAX_PIN_COUNT = 1000;
+
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce(
+                    "pin/" + dataset + "/" + key, (pinned ? "pinning" : "unpinning") + " version " + version, () -> {
+                        Dataset current = editor.getBase().requireDataset(dataset);
+                        current.requireVersion(version);
+                        List<Long> numbers = current.versions().stream()
+                                .map(Version::number)
+                                .filter(number -> number == version
+                                        ? pinned
+                                        : current.pinnedVersions().contains(number))
+                                .toList();
+                        if (numbers.size() > MAX_PIN_COUNT) {
+                            throw new ApiException(
+                                    ErrorCode.CONFLICT,
+                                    "dataset '" + dataset + "' already has " + MAX_PIN_COUNT
+                                            + " pinned versions, which is the limit");
+                        }
+                        editor.putDataset(current.withPinnedVersions(numbers));
+                        return 0;
+                    });
         }
     }
 }

@@ -11,9 +11,16 @@ import org.pcollections.TreePMap;
  * @param acknowledgedRevision no node answers any longer without the edits up to this revision
  * @param editedFiles the imported files that have deleted rows, by id, as they were imported. They outlive their chunks, so that no
  *     repeated import restores the rows
+ * @param compactionCount changes whenever chunks are replaced
+ * @param recoveredOwnerId the operator has decided about the orphaned edit files up to this owner id
  */
-public record DatasetEdits(List<Edit> edits, long acknowledgedRevision, SortedMap<Long, EditedFile> editedFiles) {
-    static final DatasetEdits NONE = new DatasetEdits(List.of(), 0, TreePMap.empty());
+public record DatasetEdits(
+        List<Edit> edits,
+        long acknowledgedRevision,
+        SortedMap<Long, EditedFile> editedFiles,
+        long compactionCount,
+        long recoveredOwnerId) {
+    static final DatasetEdits NONE = new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0);
 
     public DatasetEdits {
         editedFiles = TreePMap.fromSortedMap(editedFiles);
@@ -39,11 +46,21 @@ public record DatasetEdits(List<Edit> edits, long acknowledgedRevision, SortedMa
     }
 
     DatasetEdits withEdits(List<Edit> newEdits) {
-        return new DatasetEdits(newEdits, acknowledgedRevision, editedFiles);
+        return new DatasetEdits(newEdits, acknowledgedRevision, editedFiles, compactionCount, recoveredOwnerId);
     }
 
     DatasetEdits withAcknowledgement(long revision) {
-        return new DatasetEdits(edits, Math.max(acknowledgedRevision, revision), editedFiles);
+        return new DatasetEdits(
+                edits, Math.max(acknowledgedRevision, revision), editedFiles, compactionCount, recoveredOwnerId);
+    }
+
+    DatasetEdits countCompaction() {
+        return new DatasetEdits(edits, acknowledgedRevision, editedFiles, compactionCount + 1, recoveredOwnerId);
+    }
+
+    DatasetEdits withRecovery(long ownerId) {
+        return new DatasetEdits(
+                edits, acknowledgedRevision, editedFiles, compactionCount, Math.max(recoveredOwnerId, ownerId));
     }
 
     /** Records {@code file} unless it has earlier deletions. */
@@ -60,6 +77,8 @@ public record DatasetEdits(List<Edit> edits, long acknowledgedRevision, SortedMa
         return new DatasetEdits(
                 edits,
                 acknowledgedRevision,
-                TreePMap.fromSortedMap(editedFiles).plus(file.identity().id(), file));
+                TreePMap.fromSortedMap(editedFiles).plus(file.identity().id(), file),
+                compactionCount,
+                recoveredOwnerId);
     }
 }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.gngtree.api.DatasetSchema;
@@ -143,6 +144,26 @@ public record DatasetInput(
                 removedFiles,
                 declaredSchema,
                 edits);
+    }
+
+    /** Forgets the names of the files with deleted rows that have no chunk any longer. */
+    DatasetInput dropErasedNames() {
+        Set<Long> erasedIds = new TreeSet<>(edits.editedFiles().keySet());
+        files.forEach(file -> erasedIds.remove(file.id()));
+        DatasetEdits changed = edits;
+        for (long fileId : erasedIds) {
+            changed = changed.dropFileName(fileId);
+        }
+        return new DatasetInput(
+                files,
+                nextRowId,
+                lastFileId,
+                schemas,
+                removedFiles.stream()
+                        .filter(file -> !erasedIds.contains(file.id()))
+                        .toList(),
+                declaredSchema,
+                changed);
     }
 
     DatasetInput withEdits(DatasetEdits newEdits) {

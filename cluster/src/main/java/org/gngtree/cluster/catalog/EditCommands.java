@@ -149,4 +149,17 @@ public final class EditCommands {
             return 0;
         }
     }
+
+    /** Records the operator's decision about the orphaned edit files of the dataset with {@code datasetKey}, up to {@code ownerId}. */
+    public record ResolveLostEdits(String dataset, String datasetKey, long ownerId) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Dataset current = editor.getBase().requireDataset(dataset);
+            if (editor.getBase().computeDatasetKey(dataset).equals(datasetKey)) {
+                editor.putDataset(current.withInput(
+                        current.input().withEdits(current.input().edits().withRecovery(ownerId))));
+            }
+            return 0;
+        }
+    }
 }

@@ -45,6 +45,9 @@ public final class MemberCommands {
                         registration.maxSubtreeBytes(),
                         previous != null && previous.draining(),
                         registration.featureLevels()));
+                if (previous == null && editor.getBase().findEpoch().clusterId() != null) {
+                    editor.putOrphanReport(registration.descriptor().name(), OrphanReport.JOINED);
+                }
             }
             return 0;
         }

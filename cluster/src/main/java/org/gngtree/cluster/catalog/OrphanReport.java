@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.Collections;
 import java.util.SortedMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -10,8 +11,17 @@ import org.gngtree.api.NodeRole;
  *
  * @param historyId the {@link Catalog#findHistoryId} with which the node has compared its files
  * @param uncopiedFileCount those of the files that no drain has copied to enough other workers
+ * @param lastEditOwners the highest owner id of the edit files among them, by {@link Catalog#computeDatasetKey}
  */
-public record OrphanReport(String historyId, int fileCount, long byteCount, int uncopiedFileCount) {
+public record OrphanReport(
+        String historyId,
+        int fileCount,
+        long byteCount,
+        int uncopiedFileCount,
+        SortedMap<String, Long> lastEditOwners) {
+    /** Stands for a node that has joined a recovered cluster, until its first report. */
+    static final OrphanReport JOINED = new OrphanReport("", 0, 0, 0, Collections.emptySortedMap());
+
     /** Throws if {@code name} is a worker whose removal may lose orphaned files. */
     public static void checkRemoval(Catalog catalog, String name) {
         if (catalog.findHistoryId().isEmpty()

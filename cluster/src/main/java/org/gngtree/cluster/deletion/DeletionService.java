@@ -1,19 +1,15 @@
 package org.gngtree.cluster.deletion;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
-import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Dataset;
@@ -29,16 +25,15 @@ import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.lease.EditAcknowledger;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.query.FilterParser;
+import org.gngtree.cluster.orphan.OrphanService;
+import org.gngtree.cluster.orphan.OrphanedEdits;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.core.attributes.RowFilter;
+import org.gngtree.cluster.storage.LostEdits;
 
 /** Resolves the filter of a deletion to row ids, and commits them as an edit file. Runs on any node. Thread-safe. See journal/deletion.md. */
 public final class DeletionService {
-    /** Bounds the ids that this node holds for one deletion. At 2 bytes per scattered id, that is 16 million rows at least. */
-    private static final int MAX_ID_BYTES = 32 << 20;
 
     /** An attempt is repeated only if another edit or a compaction has changed one of its chunks. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -49,8 +44,11 @@ public final class DeletionService {
     private final CatalogClient catalogClient;
     private final BlobReplicator replicator;
     private final RowMatcher matcher;
+    private final OrphanService orphans;
 
-    public DeletionService(NodeContext node, BlobStore store, BlobReplicator replicator, EditCache edits) {
+    public DeletionService(
+            NodeContext node, BlobStore store, BlobReplicator replicator, EditCache edits, OrphanService orphans) {
+        this.orphans = orphans;
         this.node = node;
         this.catalogClient = node.catalogClient();
         this.replicator = replicator;
@@ -60,17 +58,42 @@ public final class DeletionService {
     /** Returns the result of a dry run. */
     public Deletion countRows(String dataset, Filter filter) {
         Catalog catalog = catalogClient.readLatest();
-        long rowCount = new Search(dataset, filter)
-                .findMatches(catalog).stream()
-                        .mapToLong(match -> match.rows().rowCount())
-                        .sum();
+        long rowCount = findMatches(catalog, dataset, new FilterSelector(matcher, filter)).stream()
+                .mapToLong(match -> match.rows().rowCount())
+                .sum();
         return new Deletion(dataset, catalog.getDatasetRevision(dataset), rowCount, Deletion.State.DRY_RUN);
     }
 
     /** Commits one deletion per idempotency {@code key}, and waits briefly for its acknowledgement. */
     public Deletion deleteRows(String dataset, Filter filter, String key, ClientRequest request) {
-        Search search = new Search(dataset, filter);
-        long revision = attemptDeletion(search, key, request);
+        long revision = commitDeletion(dataset, new FilterSelector(matcher, filter), key, request);
+        long rowCount = countDeletedRows(node.getCatalog(), dataset, revision);
+        boolean isAcknowledged =
+                catalogClient.callLeader(EditAcknowledger.AWAIT, new EditAcknowledger.AwaitRequest(dataset, revision));
+        return new Deletion(
+                dataset, revision, rowCount, isAcknowledged ? Deletion.State.COMPLETE : Deletion.State.PENDING);
+    }
+
+    /** Ends the refusal of reads that {@link LostEdits} cause. A node refuses them until it has the new deletion, so that needs no wait. */
+    public Deletion recoverDeletions(String dataset, boolean applies, String key, ClientRequest request) {
+        Catalog catalog = catalogClient.readLatest();
+        OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, catalog.requireDataset(dataset));
+        List<String> names = orphaned.listNames(BlobKind.EDIT).stream()
+                .filter(name -> LostEdits.awaitsDecision(catalog, name))
+                .toList();
+        long revision = catalog.getDatasetRevision(dataset);
+        long rowCount = 0;
+        if (applies && !names.isEmpty()) {
+            revision = commitDeletion(dataset, RowSelector.fromIds(orphaned.loadIds(names)), key, request);
+            rowCount = countDeletedRows(node.getCatalog(), dataset, revision);
+        }
+        catalogClient.submitCommand(new EditCommands.ResolveLostEdits(
+                dataset, catalog.computeDatasetKey(dataset), catalog.findEpoch().computeIdFloor()));
+        return new Deletion(dataset, revision, rowCount, Deletion.State.COMPLETE);
+    }
+
+    private long commitDeletion(String dataset, RowSelector selector, String key, ClientRequest request) {
+        long revision = attemptDeletion(dataset, selector, key, request);
         long startNanoTime = node.scheduler().getNanoTime();
         while (revision == EditCommands.CommitDeletion.OUTDATED) {
             if (node.tasks().hasElapsed(startNanoTime, RETRY_TIMEOUT)) {
@@ -81,13 +104,9 @@ public final class DeletionService {
             }
             node.tasks()
                     .sleep(Duration.ofMillis(Math.floorMod(node.scheduler().getRandomLong(), MAX_RETRY_DELAY_MILLIS)));
-            revision = attemptDeletion(search, key, request);
+            revision = attemptDeletion(dataset, selector, key, request);
         }
-        long rowCount = countDeletedRows(node.getCatalog(), dataset, revision);
-        boolean isAcknowledged =
-                catalogClient.callLeader(EditAcknowledger.AWAIT, new EditAcknowledger.AwaitRequest(dataset, revision));
-        return new Deletion(
-                dataset, revision, rowCount, isAcknowledged ? Deletion.State.COMPLETE : Deletion.State.PENDING);
+        return revision;
     }
 
     /** Any past revision has a status, because a deletion that matches no row leaves no record. */
@@ -114,16 +133,16 @@ public final class DeletionService {
                 .sum();
     }
 
-    private long attemptDeletion(Search search, String key, ClientRequest request) {
+    private long attemptDeletion(String dataset, RowSelector selector, String key, ClientRequest request) {
         Catalog catalog = catalogClient.readLatest();
-        String datasetKey = catalog.computeDatasetKey(search.dataset);
-        var withoutRows = new EditCommands.CommitDeletion(key, search.dataset, datasetKey, null, List.of());
+        String datasetKey = catalog.computeDatasetKey(dataset);
+        var withoutRows = new EditCommands.CommitDeletion(key, dataset, datasetKey, null, List.of());
         List<RowMatcher.LiveMatch> matches;
         try {
             matches = withoutRows.isKeyUsedIn(catalog)
                             || request.findRefusal(catalog).isPresent()
                     ? List.of()
-                    : search.findMatches(catalog);
+                    : findMatches(catalog, dataset, selector);
         } catch (ApiException error) {
             return refuseDeletion(request, withoutRows, error);
         }
@@ -132,13 +151,13 @@ public final class DeletionService {
         }
         IdSet ids = IdSet.uniteSets(
                 matches.stream().map(match -> IdSet.fromBytes(match.ids())).toList());
-        long ownerId = openOwner(catalog.requireDataset(search.dataset));
+        long ownerId = openOwner(catalog.requireDataset(dataset));
         try {
             EditFile file = EditFile.encodeIds(ownerId, datasetKey, ids);
             Blob blob = replicator.replicateBytes(file.name(), file.contents());
             return catalogClient.submitCommand(request.wrapCommand(new EditCommands.CommitDeletion(
                     key,
-                    search.dataset,
+                    dataset,
                     datasetKey,
                     blob,
                     matches.stream().map(RowMatcher.LiveMatch::rows).toList())));
@@ -174,49 +193,12 @@ public final class DeletionService {
         }
     }
 
-    /** The matches of one request. A repeated attempt evaluates the filter only on the chunks that are new to it. */
-    private final class Search {
-        private final String dataset;
-        private final Filter filter;
-        private final Set<String> filteredNames = new HashSet<>();
-        private final Map<String, byte[]> idsByChunk = new HashMap<>();
-
-        Search(String dataset, Filter filter) {
-            this.dataset = dataset;
-            this.filter = filter;
-        }
-
-        List<RowMatcher.LiveMatch> findMatches(Catalog catalog) {
-            Dataset current = catalog.requireDataset(dataset);
-            RowFilter parsed = FilterParser.parseFilter(filter, current.getSchema());
-            if (parsed.isUnconditional()) {
-                throw new ApiException(
-                        ErrorCode.INVALID_REQUEST,
-                        "filter is empty or passes every row; to delete all rows, run 'gngtree dataset delete "
-                                + dataset + "'");
-            }
-            List<Chunk> chunks = SnapshotChunks.selectRetained(current).listChunks();
-            idsByChunk.putAll(matcher.filterChunks(
-                    catalog,
-                    chunks.stream()
-                            .filter(chunk -> filteredNames.add(chunk.blobName()))
-                            .toList(),
-                    parsed));
-            long idBytes =
-                    idsByChunk.values().stream().mapToLong(ids -> ids.length).sum();
-            if (idBytes > MAX_ID_BYTES) {
-                throw new ApiException(
-                        ErrorCode.TOO_MANY_HITS,
-                        "the ids of the matching rows take " + idBytes + " bytes, but one deletion holds "
-                                + MAX_ID_BYTES + "; divide the filter into several deletions");
-            }
-            return matcher.sumRows(
-                    catalog,
-                    current.dimension(),
-                    chunks.stream()
-                            .flatMap(chunk -> Stream.ofNullable(idsByChunk.get(chunk.blobName()))
-                                    .map(ids -> new RowMatcher.Selection(chunk, ids)))
-                            .toList());
-        }
+    private List<RowMatcher.LiveMatch> findMatches(Catalog catalog, String dataset, RowSelector selector) {
+        Dataset current = catalog.requireDataset(dataset);
+        return matcher.sumRows(
+                catalog,
+                current.dimension(),
+                selector.selectRows(
+                        catalog, current, SnapshotChunks.selectRetained(current).listChunks()));
     }
 }

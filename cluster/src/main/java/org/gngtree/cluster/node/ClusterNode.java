@@ -18,6 +18,9 @@ import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.deletion.DeletionService;
 import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.erasure.ChunkRewriter;
+import org.gngtree.cluster.erasure.ErasureMonitor;
+import org.gngtree.cluster.erasure.ErasureServices;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.lease.LeaseRenewer;
 import org.gngtree.cluster.lease.ReadLease;
@@ -142,13 +145,16 @@ public final class ClusterNode {
                 versionLoader,
                 recorder,
                 profiler);
-        coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator, transfer);
+        ErasureServices erasure =
+                new ErasureServices(node, new ErasureMonitor(node, store, orphans), orphanService, edits);
+        new ChunkRewriter(node, store, transfer, replicator, edits).registerHandlers();
+        coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator, transfer, erasure);
 
         ColumnFileStore columnStore = new ColumnFileStore(node, store, replicator);
         columnStore.registerHandlers();
         new ShardConverter(node, store, transfer, manifests).registerHandlers();
         new SurvivingRows(node, store, transfer, shards, conversions).registerHandlers();
-        new ChunkRestorer(node, store).registerHandlers();
+        new ChunkRestorer(node, store, edits).registerHandlers();
 
         new SearchService(node, store, edits, deletionMasks, shards, manifests, rows).registerHandlers();
         ManifestRebuilder.registerHandler(node, shards);
@@ -169,7 +175,8 @@ public final class ClusterNode {
                         new VersionVerifier(node, store, edits, manifests, rows.getInputRows()),
                         versionLoader,
                         new TreeBrowser(node, catalogReader, manifests, shards)),
-                new NodeDeletionApi(node, new DeletionService(node, store, replicator, edits)),
+                new NodeDeletionApi(
+                        node, new DeletionService(node, store, replicator, edits, orphanService), erasure.monitor()),
                 new NodeUpgradeApi(node),
                 new NodeBuildApi(node, readLease, profiler),
                 new NodeScheduleApi(node),

@@ -14,6 +14,7 @@ import org.gngtree.cluster.build.ManifestRebuilder;
 import org.gngtree.cluster.build.ShardRebuilder;
 import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
+import org.gngtree.cluster.erasure.ErasureServices;
 import org.gngtree.cluster.ingest.ImportSupervisor;
 import org.gngtree.cluster.lease.EditAcknowledger;
 import org.gngtree.cluster.lease.JoinConfirmer;
@@ -56,6 +57,7 @@ final class Coordinator {
     private final BuildServices buildServices;
     private final BlobReplicator replicator;
     private final BlobTransfer transfer;
+    private final ErasureServices erasure;
     private final CatalogStateMachine stateMachine = new CatalogStateMachine();
     private volatile @Nullable Leadership lastLeadership;
     private volatile @Nullable ImportSupervisor importSupervisor;
@@ -66,7 +68,9 @@ final class Coordinator {
             ReplicatedLog log,
             BuildServices buildServices,
             BlobReplicator replicator,
-            BlobTransfer transfer) {
+            BlobTransfer transfer,
+            ErasureServices erasure) {
+        this.erasure = erasure;
         this.node = node;
         this.log = log;
         this.buildServices = buildServices;
@@ -221,6 +225,7 @@ final class Coordinator {
                     () -> leadership.commitCommand(new AgeHistory()));
         });
         new EditAcknowledger(node, leadership).start();
+        erasure.startErasure(leadership, name -> repair.findMissingRows(name).isPresent());
         node.scheduler().startThread(() -> RevisionAnnouncer.announceRevisions(node, leadership));
         node.scheduler().startThread(new BuildQueue(buildServices, leadership, repair)::runBuilds);
     }

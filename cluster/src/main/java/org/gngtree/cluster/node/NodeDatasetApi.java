@@ -85,6 +85,29 @@ final class NodeDatasetApi implements DatasetApi {
     }
 
     @Override
+    public DatasetStatus pinVersion(String dataset, long version, @Nullable String idempotencyKey) {
+        return setPin(dataset, version, true, idempotencyKey);
+    }
+
+    @Override
+    public DatasetStatus unpinVersion(String dataset, long version, @Nullable String idempotencyKey) {
+        DatasetStatus status = setPin(dataset, version, false, idempotencyKey);
+        versionLoader.activateRevision(node.getCatalog().revision());
+        return status;
+    }
+
+    private DatasetStatus setPin(String dataset, long version, boolean isPinned, @Nullable String idempotencyKey) {
+        writes.submitRequest(
+                idempotencyKey,
+                key -> new DatasetCommands.SetPin(key, dataset, version, isPinned),
+                "pin",
+                dataset,
+                version,
+                isPinned);
+        return node.getCatalog().describeDataset(dataset);
+    }
+
+    @Override
     public List<ImportedFile> listFiles(String dataset) {
         return catalogClient.readLatest().requireDataset(dataset).input().describeFiles();
     }

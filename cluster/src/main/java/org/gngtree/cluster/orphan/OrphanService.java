@@ -53,6 +53,7 @@ public final class OrphanService implements OrphanApi {
         node.rpc().registerHandler(LIST, this::listLocalFiles);
         node.rpc().registerHandler(READ, this::readLocalRows);
         node.rpc().registerHandler(PURGE, this::purgeLocalFiles);
+        OrphanedEdits.registerHandler(node, store);
     }
 
     /** Commits the reports of the heartbeats that differ from those in the catalog. Runs on the leader. */

@@ -8,6 +8,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.storage.LostEdits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Without a {@link ReadLease}, the read fails.
  *   <li>If the client has seen a later generation of the dataset, the read waits for it or for the leader's catalog.
+ *   <li>After a recovery, the read fails while the catalog may have {@link LostEdits}.
  *   <li>If this process was paused, reads wait for one update, for at most {@link #UPDATE_TIMEOUT}.
  * </ul>
  */
@@ -26,8 +28,14 @@ public final class CatalogReader {
 
     private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** Covers the time in which the running workers report their orphaned files to a recovered cluster. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(8);
+
+    private static final Duration REPORT_POLL_INTERVAL = Duration.ofMillis(100);
+
     private final NodeContext node;
     private final ReadLease lease;
+    private volatile LostEdits lostEdits = new LostEdits(Catalog.EMPTY);
     private volatile CompletableFuture<?> update = CompletableFuture.completedFuture(true);
 
     /** Written after {@link #update}, and read before it. */
@@ -51,13 +59,14 @@ public final class CatalogReader {
     /** Applies {@code lookup} to the replica, or to the latest catalog if the replica is out of date or the lookup fails. */
     public <T> T lookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
         checkForPause();
+        awaitOrphanReports(dataset);
         lease.awaitValidity();
         update.join();
         Catalog catalog =
                 node.catalogClient().awaitCatalog(candidate -> hasGeneration(candidate, dataset, knownGeneration));
         return hasGeneration(catalog, dataset, knownGeneration)
-                ? node.catalogClient().lookUp(lookup)
-                : lookup.apply(catalog);
+                ? node.catalogClient().lookUp(candidate -> applyLookup(candidate, dataset, lookup))
+                : applyLookup(catalog, dataset, lookup);
     }
 
     /** Returns what {@link #lookUp} would return if that does not block. */
@@ -67,10 +76,34 @@ public final class CatalogReader {
                 && update.isDone()
                 && hasGeneration(node.getCatalog(), dataset, knownGeneration);
         try {
-            return isUsable ? Optional.of(lookup.apply(node.getCatalog())) : Optional.empty();
+            return isUsable ? Optional.of(applyLookup(node.getCatalog(), dataset, lookup)) : Optional.empty();
         } catch (ApiException error) {
             return Optional.empty();
         }
+    }
+
+    private <T> T applyLookup(Catalog catalog, String dataset, Function<Catalog, T> lookup) {
+        getLostEdits(catalog).checkReadable(catalog, dataset);
+        return lookup.apply(catalog);
+    }
+
+    private void awaitOrphanReports(String dataset) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        for (Catalog catalog = node.getCatalog();
+                getLostEdits(catalog).awaitsReports(catalog, dataset)
+                        && !node.tasks().hasElapsed(startNanoTime, REPORT_TIMEOUT);
+                catalog = node.getCatalog()) {
+            node.tasks().sleep(REPORT_POLL_INTERVAL);
+        }
+    }
+
+    private LostEdits getLostEdits(Catalog catalog) {
+        LostEdits cached = lostEdits;
+        if (!cached.appliesTo(catalog)) {
+            cached = new LostEdits(catalog);
+            lostEdits = cached;
+        }
+        return cached;
     }
 
     private boolean wasPaused() {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.StringJoiner;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.core.data.RowBlock;
 
 /**
@@ -15,11 +16,13 @@ final class ChunkAssembly {
     static final int BYTES_PER_ROW = 32;
 
     private final Chunk chunk;
+    private final IdSet erasedIds;
     private final RowBlock rows;
     private final BitSet foundOffsets = new BitSet();
     private int missingRowCount;
 
-    ChunkAssembly(LostChunk lost) {
+    ChunkAssembly(LostChunk lost, IdSet erasedIds) {
+        this.erasedIds = erasedIds;
         chunk = lost.chunk();
         rows = new RowBlock(lost.dimension(), chunk.rowCount());
         missingRowCount = chunk.rowCount();
@@ -28,7 +31,7 @@ final class ChunkAssembly {
     synchronized void addRows(RowBlock foundRows) {
         for (int row = 0; row < foundRows.getRowCount(); row++) {
             int offset = Math.toIntExact(foundRows.getId(row) - chunk.firstId());
-            if (!foundOffsets.get(offset)) {
+            if (!foundOffsets.get(offset) && !erasedIds.containsId(foundRows.getId(row))) {
                 foundOffsets.set(offset);
                 rows.addRow(offset, foundRows.getValues(), row * rows.getDimension());
                 missingRowCount--;

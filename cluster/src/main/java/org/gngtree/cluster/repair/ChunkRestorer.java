@@ -9,6 +9,9 @@ import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -38,8 +41,10 @@ public final class ChunkRestorer {
 
     private final NodeContext node;
     private final BlobStore store;
+    private final EditCache edits;
 
-    public ChunkRestorer(NodeContext node, BlobStore store) {
+    public ChunkRestorer(NodeContext node, BlobStore store, EditCache edits) {
+        this.edits = edits;
         this.node = node;
         this.store = store;
     }
@@ -51,15 +56,15 @@ public final class ChunkRestorer {
     private Result restoreChunk(Request request) {
         LostChunk lost = request.lost;
         int rowCount = lost.chunk().rowCount();
-        Blob original = node.catalogClient()
-                .awaitRevision(lost.revision())
-                .requireBlob(lost.chunk().blobName());
+        Catalog catalog = node.catalogClient().awaitRevision(lost.revision());
+        Blob original = catalog.requireBlob(lost.chunk().blobName());
+        IdSet erasedIds = edits.loadIds(lost.listErasedEditNames(catalog));
         long pageBytes = 2L * SOURCE_CONCURRENCY * node.settings().transferBytes();
         try (var _ = node.memory()
                 .reserveBytes(
                         MemoryPool.IMPORTS,
                         original.size() + (long) rowCount * ChunkAssembly.BYTES_PER_ROW + pageBytes)) {
-            ChunkAssembly assembly = new ChunkAssembly(lost);
+            ChunkAssembly assembly = new ChunkAssembly(lost, erasedIds);
             List<Search> searches = node
                     .tasks()
                     .mapParallel(request.workers, SOURCE_CONCURRENCY, worker -> searchWorker(worker, lost, assembly))

@@ -1,14 +1,16 @@
 package org.gngtree.cluster.repair;
 
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.storage.ReplicaHealth;
 
 /** A chunk with rows of {@code dimension} values, which has no intact replica at the catalog {@code revision}. */
-record LostChunk(long revision, Chunk chunk, int dimension) {
+record LostChunk(long revision, Chunk chunk, int dimension, String dataset) {
     /** Returns the chunks of all datasets of which every replica is confirmed gone, by name. */
     static SortedMap<String, LostChunk> listChunks(ReplicaHealth health) {
         Catalog catalog = health.getCatalog();
@@ -18,9 +20,21 @@ record LostChunk(long revision, Chunk chunk, int dimension) {
                     .flatMap(file -> file.chunks().stream())
                     .filter(chunk -> health.isLost(catalog.requireBlob(chunk.blobName())))
                     .forEach(chunk -> chunks.put(
-                            chunk.blobName(), new LostChunk(catalog.revision(), chunk, dataset.dimension())));
+                            chunk.blobName(),
+                            new LostChunk(catalog.revision(), chunk, dataset.dimension(), dataset.name())));
         }
         return chunks;
+    }
+
+    /** Returns the edit files that list the gaps of the chunk. The row files of a retired version can still have those rows. */
+    List<String> listErasedEditNames(Catalog catalog) {
+        return !chunk.hasGaps()
+                ? List.of()
+                : catalog.requireDataset(dataset).input().edits().edits().stream()
+                        .filter(edit -> chunk.deletions().stream()
+                                .noneMatch(deletion -> deletion.revision() == edit.revision()))
+                        .map(Edit::fileName)
+                        .toList();
     }
 
     boolean containsId(long id) {

@@ -335,6 +335,14 @@ public final class BlobStore {
         }
     }
 
+    /** Makes the deletions so far survive a power loss. */
+    public void syncDirectory() {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            disk.syncDirectory();
+            return true;
+        });
+    }
+
     void deleteBlob(String name) {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
             intactFiles.deleteFile(name);

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -89,18 +90,17 @@ public final class OrphanedFiles {
         });
     }
 
-    /** Deletes the marked files of {@code ownerId} that {@code catalog} does not list. */
+    /** Deletes the marked files of {@code ownerId} that {@code catalog} does not list, except the undecided {@link LostEdits}. */
     public void purgeFiles(Catalog catalog, long ownerId) {
         for (String name : markedNames) {
-            if (BlobNames.getOwnerId(name) == ownerId && findListedBlob(catalog, name) == null) {
+            if (BlobNames.getOwnerId(name) == ownerId
+                    && findListedBlob(catalog, name) == null
+                    && !LostEdits.awaitsDecision(catalog, name)) {
                 store.deleteBlob(name);
                 removeMarker(name);
             }
         }
-        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-            disk.syncDirectory();
-            return true;
-        });
+        store.syncDirectory();
     }
 
     /** Records the files that a drain has copied to enough other workers. */
@@ -122,7 +122,14 @@ public final class OrphanedFiles {
                 sizes.values().stream().mapToLong(Long::longValue).sum(),
                 (int) sizes.keySet().stream()
                         .filter(name -> !copiedNames.contains(name))
-                        .count());
+                        .count(),
+                sizes.keySet().stream()
+                        .filter(BlobKind.EDIT::matchesName)
+                        .collect(Collectors.toMap(
+                                name -> BlobNames.findDatasetKey(name).orElseThrow(),
+                                BlobNames::getOwnerId,
+                                Math::max,
+                                TreeMap::new)));
     }
 
     public boolean isMarked(String name) {
@@ -197,7 +204,7 @@ public final class OrphanedFiles {
     }
 
     /** Returns the entry of {@code catalog} that justifies the file {@code name}: its own, or for a cache that of its index file. */
-    static @Nullable Blob findListedBlob(Catalog catalog, String name) {
+    public static @Nullable Blob findListedBlob(Catalog catalog, String name) {
         boolean isCache = BlobKind.fromName(name).getReplication() == BlobKind.Replication.LOCAL_CACHE;
         return catalog.blobs().get(isCache ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
     }

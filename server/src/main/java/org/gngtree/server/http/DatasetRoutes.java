@@ -38,6 +38,14 @@ final class DatasetRoutes {
                                 request.getFlag("allow_removed_files"),
                                 request.getIdempotencyKey())),
                 Route.createJson(
+                        "PUT /v1/datasets/{name}/pins/{version}",
+                        request -> api.pinVersion(
+                                request.getString("name"), request.getLong("version"), request.getIdempotencyKey())),
+                Route.createJson(
+                        "DELETE /v1/datasets/{name}/pins/{version}",
+                        request -> api.unpinVersion(
+                                request.getString("name"), request.getLong("version"), request.getIdempotencyKey())),
+                Route.createJson(
                                 "POST /v1/datasets/{name}/verify?version",
                                 request -> api.verifyVersion(
                                         request.getString("name"), request.getOptionalLong("version")))

@@ -18,6 +18,12 @@ final class DeletionRoutes {
                                 request.getIdempotencyKey())),
                 Route.createJson(
                         "GET /v1/datasets/{name}/deletions/{revision}",
-                        request -> api.getDeletion(request.getString("name"), request.getLong("revision"))));
+                        request -> api.getDeletion(request.getString("name"), request.getLong("revision"))),
+                Route.createJson(
+                        "GET /v1/datasets/{name}/erasure", request -> api.getErasureStatus(request.getString("name"))),
+                Route.createJson(
+                        "POST /v1/datasets/{name}/recover-deletions?apply",
+                        request -> api.recoverDeletions(
+                                request.getString("name"), request.getBoolean("apply"), request.getIdempotencyKey())));
     }
 }

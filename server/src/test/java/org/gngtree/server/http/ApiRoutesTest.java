@@ -65,6 +65,10 @@ class ApiRoutesTest {
                     DELETE /v1/datasets/d/schedule | '' | 204 | deleteSchedule["d","key"]
                     POST /v1/datasets/d/deletions | {"filter":{"a":{"eq":1}},"dry_run":true} | 202 | submitDeletion["d",{"filter":{"a":{"eq":1}},"dry_run":true},"key"]
             GET /v1/datasets/d/deletions/4 | '' | 200 | getDeletion["d",4]
+            GET /v1/datasets/d/erasure | '' | 200 | getErasureStatus["d"]
+            POST /v1/datasets/d/recover-deletions?apply=true | '' | 200 | recoverDeletions["d",true,"key"]
+            PUT /v1/datasets/d/pins/2 | '' | 200 | pinVersion["d",2,"key"]
+            DELETE /v1/datasets/d/pins/2 | '' | 200 | unpinVersion["d",2,"key"]
             GET /v1/cluster/upgrade | '' | 200 | getUpgradeStatus
                     POST /v1/cluster/finalize-upgrade | '' | 200 | finalizeUpgrade["key"]
                     GET /v1/schedules | '' | 200 | listSchedules

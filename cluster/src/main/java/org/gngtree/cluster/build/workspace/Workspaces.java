@@ -63,7 +63,8 @@ public final class Workspaces {
         Entry entry;
         synchronized (this) {
             entry = entries.computeIfAbsent(
-                    new Key(job.key(), catalog.findHistoryId()), _ -> new Entry(createWorkspace(catalog, job)));
+                    new Key(job.key(), catalog.findHistoryId(), countCompactions(catalog, job)),
+                    _ -> new Entry(createWorkspace(catalog, job)));
             entry.userCount++;
             entry.isRepair |= job.repair();
         }
@@ -112,8 +113,16 @@ public final class Workspaces {
                 || node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
     }
 
-    /** After a forced recovery, a partition index of the same build can denote other rows. */
-    private record Key(BuildKey build, String historyId) {}
+    private static long countCompactions(Catalog catalog, BuildJob job) {
+        return catalog.requireDataset(
+                        catalog.requireBuild(job.key().id()).specification().dataset())
+                .input()
+                .edits()
+                .compactionCount();
+    }
+
+    /** After a forced recovery, a partition index of the same build can denote other rows. A compaction during a repair replaces their files. */
+    private record Key(BuildKey build, String historyId, long compactionCount) {}
 
     private static final class Entry {
         private final Workspace workspace;

@@ -1,0 +1,25 @@
+package org.gngtree.api;
+
+import java.util.List;
+
+/**
+ * What keeps the deleted rows of a dataset on the disks. The lists are empty if {@code pendingRowCount} is 0.
+ *
+ * @param pendingRowCount the rows of all deletions of which a node may still store one
+ * @param blockingVersions the retained versions that were built with such a row
+ * @param blockingBuilds the unfinished builds that read such a row, or during which no chunk can be replaced
+ * @param compactingRowCount the rows that no version or build reads, and whose chunks are not replaced yet
+ * @param blockingNodes the nodes that have not deleted a replaced or retired file yet
+ * @param unreachableNodes the nodes whose files are unknown
+ * @param blockingOrphans the ids of the imports and builds whose orphaned files may have such a row
+ */
+public record ErasureStatus(
+        String dataset,
+        long revision,
+        long pendingRowCount,
+        List<Long> blockingVersions,
+        List<Long> blockingBuilds,
+        long compactingRowCount,
+        List<String> blockingNodes,
+        List<String> unreachableNodes,
+        List<Long> blockingOrphans) {}

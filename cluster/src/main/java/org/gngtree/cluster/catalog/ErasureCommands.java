@@ -1,0 +1,167 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that remove deleted rows from the input, and record that they have left the disks. See journal/erasure.md. */
+public final class ErasureCommands {
+    private ErasureCommands() {}
+
+    private static void updateEdits(CatalogEditor editor, Dataset dataset, UnaryOperator<Edit> update) {
+        DatasetEdits edits = dataset.input().edits();
+        editor.putDataset(dataset.withInput(dataset.input()
+                .withEdits(edits.withEdits(edits.edits().stream().map(update).toList()))
+                .dropErasedNames()));
+    }
+
+    /**
+     * A chunk and its successor, which has its later deletions.
+     *
+     * @param successor null if no row remains
+     * @param blobs the files of {@code successor}
+     */
+    public record Replacement(Chunk replaced, @Nullable Chunk successor, List<Blob> blobs) {}
+
+    /**
+     * Replaces chunks, returns their number, and closes the import that owns the new files. It skips a chunk that has changed since it was
+     * read, and all of them while a build is running. No version or build loses a row, because deleted rows never gain a reader.
+     *
+     * @param recoversChunks whether the chunks are lost, and their successors stem from a compaction that a recovery has lost. The versions
+     *     and builds that need an erased row then end, as they did in the lost history
+     */
+    public record ReplaceChunks(long ownerId, String dataset, List<Replacement> replacements, boolean recoversChunks)
+            implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Catalog catalog = editor.getBase();
+            Import owner = catalog.requireOpenImport(ownerId);
+            Dataset current = catalog.requireDataset(dataset);
+            InputReaders readers = new InputReaders(catalog, current);
+            Map<Chunk, Replacement> applicable = selectReplacements(catalog, current);
+            if (applicable.isEmpty()
+                    || (!recoversChunks && !readers.listRunningBuilds().isEmpty())) {
+                editor.putImport(owner.closeAsAborted(null));
+                return 0;
+            }
+            editor.putImport(owner.closeAsCommitted(0, List.of()));
+            DatasetInput input = replaceInput(current.input(), applicable);
+            List<Build> incompleteBuilds = readers.listIncompleteBuilds(input);
+            if (!recoversChunks && !incompleteBuilds.isEmpty()) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "build " + incompleteBuilds.getFirst().id() + " needs rows that the compaction omits");
+            }
+            for (Replacement replacement : applicable.values()) {
+                replacement.replaced.listBlobNames().forEach(editor::removeBlob);
+                replacement.blobs.forEach(editor::putBlob);
+            }
+            if (input.countRows() != current.input().countRows()) {
+                editor.advanceDatasetRevision(dataset);
+            }
+            editor.putCompactedDataset(
+                    current.withInput(input).withoutVersions(endBuilds(editor, current, incompleteBuilds)));
+            return applicable.size();
+        }
+
+        private Map<Chunk, Replacement> selectReplacements(Catalog catalog, Dataset current) {
+            Set<Chunk> chunks = current.input().files().stream()
+                    .flatMap(file -> file.chunks().stream())
+                    .collect(Collectors.toSet());
+            Map<Chunk, Replacement> applicable = new LinkedHashMap<>();
+            replacements.stream()
+                    .filter(replacement -> chunks.contains(replacement.replaced)
+                            && replacement.blobs.stream()
+                                    .allMatch(blob -> blob.replicas().stream()
+                                            .allMatch(name -> catalog.members().containsKey(name))))
+                    .forEach(replacement -> applicable.put(replacement.replaced, replacement));
+            return applicable;
+        }
+
+        private static DatasetInput replaceInput(DatasetInput input, Map<Chunk, Replacement> applicable) {
+            DatasetEdits edits = input.edits().countCompaction();
+            List<InputFile> files = new ArrayList<>();
+            for (InputFile file : input.files()) {
+                if (file.chunks().stream().noneMatch(applicable::containsKey)) {
+                    files.add(file);
+                    continue;
+                }
+                edits = edits.withEditedFile(file);
+                List<Chunk> chunks = file.chunks().stream()
+                        .flatMap(chunk -> Stream.ofNullable(
+                                applicable.containsKey(chunk) ? applicable.get(chunk).successor : chunk))
+                        .toList();
+                if (!chunks.isEmpty()) {
+                    files.add(file.withChunks(chunks));
+                }
+            }
+            return input.withFiles(List.copyOf(files)).withEdits(edits).dropErasedNames();
+        }
+
+        /** Fails those of {@code builds} that have not published a version, and returns the versions of the others. */
+        private static List<Version> endBuilds(CatalogEditor editor, Dataset current, List<Build> builds) {
+            builds.stream()
+                    .filter(build -> build.version() == null)
+                    .forEach(build -> editor.putBuild(build.withOutcome(
+                            BuildState.FAILED,
+                            Build.Outcome.createUncommitted(
+                                    "some of its rows were erased before the recovery; submit another build"))));
+            return current.versions().stream()
+                    .filter(version -> builds.stream().anyMatch(build -> build.id() == version.buildId()))
+                    .toList();
+        }
+    }
+
+    /** Sets the {@link Edit#releaseId} of the edits of which no chunk has a row. */
+    public record ReleaseEdits(String dataset) implements Command {
+        /** Returns the revisions of the edits of {@code dataset} that this command changes. */
+        public static Set<Long> listReleasableRevisions(Dataset dataset) {
+            Set<Long> revisions = dataset.input().edits().edits().stream()
+                    .filter(edit -> edit.releaseId() == null)
+                    .map(Edit::revision)
+                    .collect(Collectors.toCollection(HashSet::new));
+            dataset.input().files().stream()
+                    .flatMap(file -> file.chunks().stream())
+                    .forEach(chunk -> chunk.deletions().forEach(deletion -> revisions.remove(deletion.revision())));
+            return revisions;
+        }
+
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Dataset current = editor.getBase().requireDataset(dataset);
+            Set<Long> revisions = listReleasableRevisions(current);
+            updateEdits(
+                    editor,
+                    current,
+                    edit -> revisions.contains(edit.revision())
+                            ? new Edit(edit.revision(), edit.fileName(), edit.rowCount(), editor.getNextId(), false)
+                            : edit);
+            return 0;
+        }
+    }
+
+    /** Records that no member has a file with a row of the released edits {@code revisions}. */
+    public record ConfirmErasure(String dataset, SortedSet<Long> revisions) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            updateEdits(
+                    editor,
+                    editor.getBase().requireDataset(dataset),
+                    edit -> revisions.contains(edit.revision())
+                            ? new Edit(edit.revision(), edit.fileName(), edit.rowCount(), edit.releaseId(), true)
+                            : edit);
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.gngtree.api.BuildState;
+
+/** The retained versions and the unfinished builds of a dataset. Each needs the rows that were live at its submission. Immutable. */
+public final class InputReaders {
+    private final Dataset dataset;
+    private final List<Build> builds;
+
+    public InputReaders(Catalog catalog, Dataset dataset) {
+        this.dataset = dataset;
+        builds = Stream.concat(
+                        dataset.versions().stream().map(version -> catalog.requireBuild(version.buildId())),
+                        catalog.builds().values().stream()
+                                .filter(build -> !build.state().isFinal()
+                                        && build.specification().dataset().equals(dataset.name())))
+                .toList();
+    }
+
+    /** Returns the builds that have cached the names of their chunks, so that none may be replaced. */
+    public List<Build> listRunningBuilds() {
+        return builds.stream()
+                .filter(build -> build.state() == BuildState.RUNNING)
+                .toList();
+    }
+
+    /** Returns the revision up to which nothing reads the deleted rows of {@code file}. */
+    public long findErasableRevision(InputFile file) {
+        return streamReaders(file)
+                .mapToLong(build -> build.specification().resolveRevision())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns the builds, committed or not, that read a deleted row. */
+    public List<Build> listBlockingBuilds() {
+        SortedMap<Long, Build> blocking = new TreeMap<>();
+        for (InputFile file : dataset.input().files()) {
+            file.chunks().stream()
+                    .flatMap(chunk -> chunk.deletions().stream())
+                    .mapToLong(ChunkDeletion::revision)
+                    .max()
+                    .ifPresent(revision -> streamReaders(file)
+                            .filter(build -> build.specification().resolveRevision() < revision)
+                            .forEach(build -> blocking.put(build.id(), build)));
+        }
+        return List.copyOf(blocking.values());
+    }
+
+    /** Returns the chunks that have deleted rows which nothing reads, in id order. */
+    public List<ErasableChunk> listErasableChunks() {
+        List<ErasableChunk> chunks = new ArrayList<>();
+        for (InputFile file : dataset.input().files()) {
+            if (dataset.input().edits().editedFiles().containsKey(file.id())) {
+                long revision = findErasableRevision(file);
+                file.chunks().stream()
+                        .map(chunk -> new ErasableChunk(chunk, revision))
+                        .filter(erasable -> erasable.countKeptRows() < erasable.chunk.rowCount())
+                        .forEach(chunks::add);
+            }
+        }
+        return chunks;
+    }
+
+    /** Returns the builds of which {@code input} lacks a row. */
+    List<Build> listIncompleteBuilds(DatasetInput input) {
+        return builds.stream()
+                .filter(build -> input.listChunks(build.id()).stream()
+                                .mapToLong(chunk -> chunk.selectRevision(
+                                                build.specification().resolveRevision())
+                                        .countLiveRows())
+                                .sum()
+                        != build.specification().rowCount())
+                .toList();
+    }
+
+    private Stream<Build> streamReaders(InputFile file) {
+        return builds.stream().filter(build -> file.isInputOf(build.id()));
+    }
+
+    /** A chunk whose deletions up to {@code revision} can be erased. */
+    public record ErasableChunk(Chunk chunk, long revision) {
+        public int countKeptRows() {
+            return chunk.selectRevision(revision).countLiveRows();
+        }
+    }
+}

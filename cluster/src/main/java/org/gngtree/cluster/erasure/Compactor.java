@@ -1,0 +1,184 @@
+package org.gngtree.cluster.erasure;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.catalog.ErasureCommands;
+import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.InputReaders;
+import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Backoff;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the chunks whose deleted rows nothing reads any longer, and the lost chunks that a compaction before a recovery has replaced.
+ * Runs on the leader, on one thread. See journal/erasure.md.
+ */
+final class Compactor {
+    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+    /** Keeps a batch far below the idle timeout of its import and the size limit of a command. */
+    private static final int BATCH_CHUNKS_PER_WORKER = 8;
+
+    private static final int MAX_BATCH_CHUNK_COUNT = 1024;
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(2);
+
+    private final NodeContext node;
+    private final Leadership leadership;
+    private final ChunkRecovery recovery;
+
+    /** The chunks whose last attempt has failed. */
+    private final Map<String, Backoff> backoffs = new HashMap<>();
+
+    Compactor(NodeContext node, Leadership leadership, ChunkRecovery recovery) {
+        this.node = node;
+        this.leadership = leadership;
+        this.recovery = recovery;
+    }
+
+    /** Compacts each dataset until nothing is left, or a batch makes no progress. */
+    void compactDatasets() {
+        backoffs.keySet().removeIf(name -> !leadership.getCatalog().blobs().containsKey(name));
+        for (String name : leadership.getCatalog().datasets().keySet()) {
+            Tasks.tryAction("Compacting " + name, () -> {
+                recoverChunks(name);
+                for (boolean hasProgress = true; hasProgress && leadership.isCurrent(); ) {
+                    hasProgress = compactBatch(name);
+                }
+            });
+        }
+    }
+
+    private void recoverChunks(String name) {
+        Catalog catalog = leadership.getCatalog();
+        Dataset dataset = catalog.requireDataset(name);
+        List<Chunk> lostChunks = recovery.listLostChunks(catalog, dataset).stream()
+                .filter(this::isDue)
+                .limit(countBatchChunks(catalog))
+                .toList();
+        if (!lostChunks.isEmpty()) {
+            lostChunks.forEach(this::delayRetry);
+            replaceChunks(dataset, recovery.planTasks(catalog, dataset, lostChunks), true);
+        }
+    }
+
+    private boolean compactBatch(String name) {
+        Catalog catalog = leadership.getCatalog();
+        Dataset dataset = catalog.requireDataset(name);
+        if (dataset.input().edits().edits().stream().allMatch(edit -> edit.releaseId() != null)) {
+            return false;
+        }
+        InputReaders readers = new InputReaders(catalog, dataset);
+        return readers.listRunningBuilds().isEmpty()
+                && replaceChunks(
+                        dataset,
+                        readers.listErasableChunks().stream()
+                                .filter(erasable -> isDue(erasable.chunk()))
+                                .limit(countBatchChunks(catalog))
+                                .map(erasable -> new Task(
+                                        erasable,
+                                        erasable.countKeptRows() == 0 ? null : selectSource(catalog, erasable.chunk())))
+                                .toList(),
+                        false);
+    }
+
+    private static ChunkRewriter.Source selectSource(Catalog catalog, Chunk chunk) {
+        Blob rows = PartialChunks.findBlob(catalog, chunk.blobName()).orElse(catalog.requireBlob(chunk.blobName()));
+        String columnName = chunk.labelBlobName();
+        return new ChunkRewriter.Source(
+                rows.name(),
+                rows.replicas(),
+                columnName == null ? null : catalog.requireBlob(columnName),
+                chunk.firstId(),
+                false);
+    }
+
+    /** Returns whether a chunk was replaced. */
+    private boolean replaceChunks(Dataset dataset, List<Task> tasks, boolean recoversChunks) {
+        if (tasks.isEmpty()) {
+            return false;
+        }
+        long ownerId = leadership.commitCommand(
+                EditCommands.createOwner(dataset, node.scheduler().getRandomLong()));
+        Catalog catalog = leadership.getCatalog();
+        List<Optional<ErasureCommands.Replacement>> results = node.tasks()
+                .mapParallel(
+                        IntStream.range(0, tasks.size()).boxed().toList(),
+                        Math.max(1, catalog.listWorkers().size()),
+                        index -> tryRewriteChunk(catalog, ownerId, index, tasks.get(index)));
+        IntStream.range(0, tasks.size())
+                .filter(index -> results.get(index).isEmpty())
+                .forEach(index -> delayRetry(tasks.get(index).erasable.chunk()));
+        try {
+            return leadership.commitCommand(new ErasureCommands.ReplaceChunks(
+                            ownerId,
+                            dataset.name(),
+                            results.stream().flatMap(Optional::stream).toList(),
+                            recoversChunks))
+                    > 0;
+        } catch (ApiException error) {
+            leadership.commitCommand(new ImportCommands.AbortImport(ownerId));
+            throw error;
+        }
+    }
+
+    private Optional<ErasureCommands.Replacement> tryRewriteChunk(Catalog catalog, long ownerId, int index, Task task) {
+        ChunkRewriter.Source source = task.source;
+        if (source == null) {
+            return Optional.of(new ErasureCommands.Replacement(task.erasable.chunk(), null, List.of()));
+        }
+        var request = new ChunkRewriter.Request(
+                catalog.revision(),
+                ownerId,
+                index,
+                catalog.computeDatasetKey(catalog.requireImport(ownerId).dataset()),
+                task.erasable,
+                source);
+        try {
+            return new Scatter<Task, ErasureCommands.Replacement>(
+                            node.scheduler(),
+                            HedgePolicy.BUILD,
+                            _ -> node.peers().orderByHealth(source.holders()),
+                            (worker, _) -> node.peers().callNode(worker, ChunkRewriter.REWRITE, request))
+                    .collectReplies(List.of(task)).stream().findFirst();
+        } catch (ApiException error) {
+            LOG.warn("Compacting chunk {} failed: {}", task.erasable.chunk().blobName(), error.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private static int countBatchChunks(Catalog catalog) {
+        return Math.min(
+                MAX_BATCH_CHUNK_COUNT,
+                BATCH_CHUNKS_PER_WORKER * catalog.listWorkers().size());
+    }
+
+    private boolean isDue(Chunk chunk) {
+        Backoff backoff = backoffs.get(chunk.blobName());
+        return backoff == null || backoff.hasExpired();
+    }
+
+    private void delayRetry(Chunk chunk) {
+        backoffs.computeIfAbsent(chunk.blobName(), _ -> new Backoff(node.scheduler(), MAX_RETRY_DELAY))
+                .startDelay();
+    }
+
+    /** {@code source} is null if no row remains. */
+    record Task(InputReaders.ErasableChunk erasable, ChunkRewriter.@Nullable Source source) {}
+}

@@ -1,0 +1,185 @@
+package org.gngtree.cluster.erasure;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gngtree.api.ErasureStatus;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.cluster.catalog.ErasureCommands;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.InputReaders;
+import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Broadcast;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.LostEdits;
+import org.gngtree.cluster.storage.OrphanedFiles;
+
+/**
+ * Tells when the rows of an edit have left the disks. Once no listed chunk has one, no listed file derives from one either. It then asks every
+ * node for the files that the catalog does not list, which include the garbage and the orphaned files. Thread-safe.
+ */
+public final class ErasureMonitor {
+    static final Duration INTERVAL = Duration.ofSeconds(5);
+
+    /** Takes a catalog revision. */
+    private static final RpcMethod<Long, UnlistedOwners> LIST = RpcMethod.define(
+            "erasure.list", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), Long.class, UnlistedOwners.class);
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final OrphanedFiles orphans;
+
+    public ErasureMonitor(NodeContext node, BlobStore store, OrphanedFiles orphans) {
+        this.node = node;
+        this.store = store;
+        this.orphans = orphans;
+        node.rpc().registerHandler(LIST, this::listLocalOwners);
+    }
+
+    /** Releases the edits that no chunk has, and confirms those that no node has. Runs on the leader. */
+    void advanceErasures(Leadership leadership) {
+        for (Dataset dataset : leadership.getCatalog().datasets().values()) {
+            if (!listPendingEdits(dataset).isEmpty()
+                    && !ErasureCommands.ReleaseEdits.listReleasableRevisions(dataset)
+                            .isEmpty()) {
+                leadership.commitCommand(new ErasureCommands.ReleaseEdits(dataset.name()));
+            }
+        }
+        Catalog catalog = leadership.getCatalog();
+        if (catalog.datasets().values().stream()
+                        .allMatch(dataset -> listReleasedEdits(dataset).isEmpty())
+                || catalog.members().keySet().stream().anyMatch(leadership::hasHeartbeatTimedOut)) {
+            return;
+        }
+        SortedMap<String, UnlistedOwners> replies = surveyNodes(catalog);
+        if (replies.size() < catalog.members().size()) {
+            return;
+        }
+        Set<Long> ownerIds = replies.values().stream()
+                .flatMap(owners -> Stream.concat(owners.garbage.stream(), owners.orphaned.stream()))
+                .collect(Collectors.toSet());
+        for (Dataset dataset : catalog.datasets().values()) {
+            SortedSet<Long> revisions = listReleasedEdits(dataset).stream()
+                    .filter(edit ->
+                            ownerIds.stream().noneMatch(ownerId -> mayHoldRows(catalog, dataset, edit, ownerId)))
+                    .map(Edit::revision)
+                    .collect(Collectors.toCollection(TreeSet::new));
+            if (!revisions.isEmpty()) {
+                leadership.commitCommand(new ErasureCommands.ConfirmErasure(dataset.name(), revisions));
+            }
+        }
+    }
+
+    public ErasureStatus describeErasure(String name) {
+        Catalog catalog = node.catalogClient().readLatest();
+        Dataset dataset = catalog.requireDataset(name);
+        new LostEdits(catalog).checkReadable(catalog, name);
+        List<Edit> pendingEdits = listPendingEdits(dataset);
+        InputReaders readers = new InputReaders(catalog, dataset);
+        List<Build> blockingBuilds = readers.listBlockingBuilds();
+        long compactingRowCount = readers.listErasableChunks().stream()
+                .mapToLong(erasable -> erasable.chunk().rowCount() - erasable.countKeptRows())
+                .sum();
+        SortedMap<String, UnlistedOwners> replies = pendingEdits.isEmpty() ? new TreeMap<>() : surveyNodes(catalog);
+        Predicate<Long> isBlocking =
+                ownerId -> pendingEdits.stream().anyMatch(edit -> mayHoldRows(catalog, dataset, edit, ownerId));
+        return new ErasureStatus(
+                name,
+                catalog.getDatasetRevision(name),
+                pendingEdits.stream().mapToLong(Edit::rowCount).sum(),
+                dataset.versions().stream()
+                        .filter(version -> blockingBuilds.stream().anyMatch(build -> build.id() == version.buildId()))
+                        .map(Version::number)
+                        .toList(),
+                Stream.concat(
+                                blockingBuilds.stream(),
+                                compactingRowCount == 0 ? Stream.empty() : readers.listRunningBuilds().stream())
+                        .filter(build -> !build.state().isFinal())
+                        .map(Build::id)
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                compactingRowCount,
+                replies.entrySet().stream()
+                        .filter(reply -> reply.getValue().garbage.stream().anyMatch(isBlocking))
+                        .map(Map.Entry::getKey)
+                        .toList(),
+                catalog.members().keySet().stream()
+                        .filter(member -> !pendingEdits.isEmpty() && !replies.containsKey(member))
+                        .toList(),
+                replies.values().stream()
+                        .flatMap(owners -> owners.orphaned.stream())
+                        .distinct()
+                        .filter(isBlocking)
+                        .sorted()
+                        .toList());
+    }
+
+    private static List<Edit> listPendingEdits(Dataset dataset) {
+        return dataset.input().edits().edits().stream()
+                .filter(edit -> !edit.erased())
+                .toList();
+    }
+
+    private static List<Edit> listReleasedEdits(Dataset dataset) {
+        return listPendingEdits(dataset).stream()
+                .filter(edit -> edit.releaseId() != null)
+                .toList();
+    }
+
+    /** Returns whether a file of the import or build {@code ownerId} can derive from a row of {@code edit}. That of an unknown owner can. */
+    private static boolean mayHoldRows(Catalog catalog, Dataset dataset, Edit edit, long ownerId) {
+        Build build = catalog.builds().get(ownerId);
+        Import ownerImport = catalog.imports().get(ownerId);
+        if (ownerId >= Objects.requireNonNullElse(edit.releaseId(), Long.MAX_VALUE)) {
+            return false;
+        }
+        return build != null
+                ? build.specification().dataset().equals(dataset.name())
+                        && build.specification().resolveRevision() < edit.revision()
+                : ownerImport == null || ownerImport.dataset().equals(dataset.name());
+    }
+
+    private SortedMap<String, UnlistedOwners> surveyNodes(Catalog catalog) {
+        return Broadcast.callEach(
+                node.scheduler(),
+                HedgePolicy.LARGE_QUERY,
+                catalog.members().keySet().stream()
+                        .filter(name -> !node.catalogClient().hasHeartbeatTimedOut(name))
+                        .toList(),
+                name -> node.rpc().callNode(catalog.requireMember(name).descriptor(), LIST, catalog.revision()));
+    }
+
+    private UnlistedOwners listLocalOwners(long revision) {
+        Catalog catalog = node.catalogClient().awaitRevision(revision);
+        UnlistedOwners owners = new UnlistedOwners(new TreeSet<>(), new TreeSet<>());
+        for (String name : store.listBlobFiles()) {
+            if (!BlobKind.EDIT.matchesName(name) && OrphanedFiles.findListedBlob(catalog, name) == null) {
+                (orphans.isMarked(name) ? owners.orphaned : owners.garbage).add(BlobNames.getOwnerId(name));
+            }
+        }
+        store.syncDirectory();
+        return owners;
+    }
+
+    /** The owner ids of a node's unlisted files. */
+    private record UnlistedOwners(SortedSet<Long> garbage, SortedSet<Long> orphaned) {}
+}

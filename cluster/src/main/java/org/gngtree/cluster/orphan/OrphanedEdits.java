@@ -1,0 +1,89 @@
+package org.gngtree.cluster.orphan;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.edit.EditFile;
+import org.gngtree.cluster.edit.IdSet;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.LostEdits;
+import org.gngtree.core.io.SectionReader;
+
+/** The orphaned files that the lost edits and compactions of one dataset have left on the reachable workers. */
+public final class OrphanedEdits {
+    private static final RpcMethod<String, byte[]> READ = RpcMethod.define(
+            "orphan.read-edit", RpcMethod.Purpose.REPLICATION, Duration.ofMinutes(1), String.class, byte[].class);
+
+    private final NodeContext node;
+    private final SortedMap<String, List<String>> holdersByName = new TreeMap<>();
+
+    /** Throws if the workers that do not reply can hold all replicas of such a file. */
+    public OrphanedEdits(NodeContext node, OrphanService orphans, Catalog catalog, Dataset dataset) {
+        this.node = node;
+        if (catalog.findHistoryId().isEmpty()) {
+            return;
+        }
+        SortedMap<String, OrphanService.NodeFiles> filesByWorker = orphans.collectFiles(catalog, catalog.listWorkers());
+        List<String> silentWorkers = catalog.listWorkers().stream()
+                .filter(worker -> !filesByWorker.containsKey(worker))
+                .toList();
+        if (LostEdits.canHoldAllReplicas(catalog, silentWorkers)) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    silentWorkers.size() + " workers, such as " + silentWorkers.getFirst()
+                            + ", do not list their orphaned files; start or remove them");
+        }
+        filesByWorker.forEach((worker, files) -> files.sizes().keySet().stream()
+                .filter(name -> LostEdits.belongsTo(catalog, dataset, name))
+                .forEach(name -> holdersByName
+                        .computeIfAbsent(name, _ -> new ArrayList<>())
+                        .add(worker)));
+    }
+
+    static void registerHandler(NodeContext node, BlobStore store) {
+        node.rpc()
+                .registerHandler(
+                        READ,
+                        name -> store.readBlob(name, Scheduler.WorkClass.DISK, source -> {
+                            byte[] contents = new byte[Math.toIntExact(source.getSize())];
+                            SectionReader.readBytes(source, 0, contents, contents.length);
+                            return contents;
+                        }));
+    }
+
+    public List<String> listNames(BlobKind kind) {
+        return holdersByName.keySet().stream().filter(kind::matchesName).toList();
+    }
+
+    public List<String> listHolders(String name) {
+        return holdersByName.getOrDefault(name, List.of());
+    }
+
+    /** Returns the ids that the edit files {@code names} delete. */
+    public IdSet loadIds(List<String> names) {
+        return IdSet.uniteSets(names.stream()
+                .map(name -> new Scatter<String, IdSet>(
+                                node.scheduler(),
+                                HedgePolicy.LARGE_QUERY,
+                                this::listHolders,
+                                (worker, _) ->
+                                        new EditFile(name, node.peers().callNode(worker, READ, name)).decodeIds())
+                        .describeItemsWith(Function.identity())
+                        .collectReplies(List.of(name))
+                        .getFirst())
+                .toList());
+    }
+}

@@ -1,0 +1,176 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gngtree.api.ErasureStatus;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** Follows deleted rows until no disk has them, and checks that the remaining rows keep their ids, answers and digests. */
+class ErasureTest {
+    private static final Duration COLLECTION_TIME = Duration.ofMinutes(3);
+
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Client client = scenario.client;
+
+    /** The persons include the first and the last id, a whole chunk, and rows that are scattered over all chunks. */
+    @Test
+    void pinnedVersionAnswersWithoutTheRowsAndBlocksTheirErasure() {
+        scenario.runWithVersion(() -> {
+            client.callWithRetries("pin", api -> api.pinVersion(DATASET, 1, "pin"));
+            scenario.setRetention(1);
+            long rowCount = scenario.deletePersons("p0", "p4", "p5", "p6", "p7", "p39", "scattered")
+                    .deletedRowCount();
+            scenario.buildVersion();
+            String digest = scenario.buildVersion().treeDigest();
+            client.sleep(COLLECTION_TIME);
+
+            assertThat(scenario.getStatus().versions())
+                    .map(version -> version.version() + " " + version.pinned())
+                    .containsExactly("1 true", "3 false");
+            assertThat(scenario.getErasureStatus())
+                    .isEqualTo(new ErasureStatus(
+                            DATASET, 2, rowCount, List.of(1L), List.of(), 0, List.of(), List.of(), List.of()));
+            assertThat(scenario.findDeletedRows())
+                    .anyMatch(name -> name.contains("-labels-"))
+                    .anyMatch(name -> name.contains("-rows-"));
+            scenario.checkReads(client.drawNode());
+            scenario.verifyVersions();
+
+            client.callWithRetries("unpin", api -> api.unpinVersion(DATASET, 1, "unpin"));
+            for (int second = 0; second < 20; second++) {
+                scenario.checkReads(client.drawNode());
+                client.sleep(Duration.ofSeconds(1));
+            }
+            assertThat(scenario.getErasureStatus().blockingNodes()).isNotEmpty();
+            scenario.awaitErasure();
+
+            assertThat(scenario.listChunks())
+                    .hasSize(9)
+                    .allMatch(chunk -> chunk.deletions().isEmpty());
+            assertThat(scenario.getStatus().revision()).isEqualTo(2);
+            scenario.checkShardRepair();
+            assertThat(scenario.buildVersion().treeDigest()).isEqualTo(digest);
+            assertThatThrownBy(() -> client.callWithRetries("pin", api -> api.pinVersion(DATASET, 1, "late")))
+                    .hasMessageContaining("has no version 1");
+        });
+    }
+
+    /** The compaction moves the chunk's first id, on which the checksum of the later deletion depends. */
+    @Test
+    void laterDeletionOfTheSameChunkSurvivesACompaction() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p0", "scattered");
+            scenario.buildVersion();
+            long laterCount = scenario.deletePersons("p1", "p3").deletedRowCount();
+            scenario.buildVersion();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "erasure", () -> scenario.getErasureStatus().pendingRowCount() == laterCount ? null : "pending");
+
+            assertThat(scenario.getErasureStatus().blockingVersions()).containsExactly(2L);
+            assertThat(scenario.listChunks().getFirst().firstId()).isEqualTo(50);
+            scenario.checkShardRepair();
+            scenario.buildVersion();
+            scenario.awaitErasure();
+        });
+    }
+
+    @Test
+    void emptiedFileLosesItsNameAndStaysHeld() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("jane-doe.csv", 2, _ -> "jane");
+            scenario.deletePersons("jane");
+            scenario.awaitErasure();
+
+            assertThat(cluster.getCommittedCatalog().toString())
+                    .contains("base.csv")
+                    .doesNotContain("jane");
+            assertThat(scenario.sendFile("copy.csv", 2000, 2).rowCount()).isEqualTo(2000);
+            scenario.importFile("jane-doe.csv", 1, _ -> "other");
+            scenario.buildVersion();
+        });
+    }
+
+    @Test
+    void deletionOfAllRowsLeavesADatasetThatAcceptsImports() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons(
+                    Stream.concat(IntStream.range(0, 40).mapToObj(index -> "p" + index), Stream.of("scattered"))
+                            .toArray(String[]::new));
+            scenario.setRetention(1);
+            scenario.checkReads(client.drawNode());
+            scenario.buildVersion();
+            scenario.awaitErasure();
+
+            scenario.importFile("next.csv", 1, _ -> "next");
+            scenario.buildVersion();
+            scenario.checkReads(client.drawNode());
+        });
+    }
+
+    @Test
+    void downWorkerBlocksTheErasureUntilItHasDeletedItsFiles() {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            scenario.deletePersons("scattered");
+            SimulatedNode worker = cluster.getNode("worker-0");
+            worker.getMachine().cutPower();
+            scenario.buildVersion();
+            client.sleep(COLLECTION_TIME);
+
+            assertThat(scenario.getErasureStatus().pendingRowCount()).isPositive();
+            assertThat(scenario.getErasureStatus().unreachableNodes()).containsExactly("worker-0");
+            cluster.startNode(worker);
+            scenario.awaitErasure();
+        });
+    }
+
+    /** The row files of the retired version still have the erased rows, which must not fill the gaps. */
+    @Test
+    void lostSuccessorIsRestoredWithItsGaps() {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            scenario.deletePersons("p1", "scattered");
+            scenario.buildVersion();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "compaction", () -> scenario.listChunks().getFirst().hasGaps() ? null : "pending");
+            Chunk successor = scenario.listChunks().getFirst();
+            scenario.destroyFile(successor.blobName());
+            client.callWithRetries("verify", api -> api.verifyVersion(DATASET, null));
+
+            scenario.awaitErasure();
+            scenario.scripted.convergence.awaitStorage();
+            assertThat(scenario.listChunks().getFirst()).isEqualTo(successor);
+            scenario.verifyVersions();
+        });
+    }
+
+    /** No row file has the deleted rows, so the chunk cannot be restored bit for bit. */
+    @Test
+    void lostChunkIsCompactedFromItsSurvivingRows() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("night.csv", 1, row -> "n" + row % 2);
+            Runnable resumeCompaction =
+                    cluster.getNetwork().delayCalls(_ -> true, "erasure.rewrite", Duration.ofSeconds(30));
+            scenario.deletePersons("n0");
+            scenario.buildVersion();
+            scenario.destroyFile(scenario.listChunks().getLast().blobName());
+            assertThat(scenario.listChunks().getLast().deletions()).hasSize(1);
+            resumeCompaction.run();
+
+            scenario.awaitErasure();
+            scenario.verifyVersions();
+            scenario.buildVersion();
+        });
+    }
+}

@@ -1,0 +1,147 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.ALL_ROWS;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.OrphanedFile;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores a catalog from before a deletion or a compaction. */
+class LostDeletionTest {
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Client client = scenario.client;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void datasetAnswersNothingUntilTheOperatorDecides(boolean applies) {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            long rowCount = scenario.deletePersons("p3", "scattered").deletedRowCount();
+            forceRecovery(restoreLog, List.of());
+
+            for (int attempt = 0; attempt < 300; attempt++) {
+                assertThatThrownBy(this::countHits).isInstanceOf(ApiException.class);
+                client.sleep(Duration.ofMillis(100));
+            }
+            purgeOrphans();
+            client.sleep(Duration.ofSeconds(10));
+            assertThatThrownBy(this::countHits).hasMessageContaining("recover-deletions");
+            assertThatThrownBy(() -> client.callNode(client.drawNode(), api -> api.getRow(DATASET, 150)))
+                    .hasMessageContaining("recover-deletions");
+
+            assertThat(recoverDeletions(applies).deletedRowCount()).isEqualTo(applies ? rowCount : 0);
+            assertThat(countHits()).isEqualTo(applies ? 2000 - rowCount : 2000);
+            purgeOrphans();
+            scenario.scripted.convergence.awaitStorage();
+        });
+    }
+
+    @Test
+    void datasetWaitsForTheWorkersThatCanHoldAnEditFile() {
+        scenario.runWithVersion(() -> {
+            cluster.addWorker("zone-0");
+            cluster.addWorker("zone-0");
+            scenario.scripted.convergence.awaitNodes();
+            client.sleep(Duration.ofSeconds(20));
+            Runnable restoreLog = cluster.backUpLog();
+            scenario.deletePersons("p3");
+            Catalog catalog = cluster.getCommittedCatalog();
+            List<String> holders = catalog.requireBlob(catalog.requireDataset(DATASET)
+                            .input()
+                            .edits()
+                            .edits()
+                            .getFirst()
+                            .fileName())
+                    .replicas();
+
+            forceRecovery(restoreLog, holders);
+            client.sleep(Duration.ofMinutes(1));
+
+            assertThatThrownBy(() ->
+                            client.callNode(cluster.getNode("coordinator-0"), api -> api.runQuery(DATASET, ALL_ROWS)))
+                    .hasMessageContaining("3 workers, such as");
+        });
+    }
+
+    /** The backup lists chunks that two compactions have replaced since, and one that they have emptied. */
+    @ParameterizedTest(name = "backup after the first deletion: {0}")
+    @ValueSource(booleans = {true, false})
+    void restoredCatalogFindsTheSuccessorsOfItsChunks(boolean knowsFirstDeletion) {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            Runnable restoreEarlyLog = cluster.backUpLog();
+            scenario.deletePersons("p0", "p4", "p5", "p6", "p7", "scattered");
+            Runnable restoreLog = knowsFirstDeletion ? cluster.backUpLog() : restoreEarlyLog;
+            scenario.buildVersion();
+            scenario.awaitErasure();
+            scenario.deletePersons("p1", "p20");
+            scenario.buildVersion();
+            scenario.awaitErasure();
+            scenario.deletePersons("p2");
+            long rowCount = scenario.getStatus().rowCount();
+            forceRecovery(restoreLog, List.of());
+
+            recoverDeletions(true);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "recovery",
+                    () -> scenario.getStatus().rowCount() == rowCount
+                            ? null
+                            : scenario.getStatus().toString());
+            assertThat(scenario.getStatus().versions()).isEmpty();
+            scenario.buildVersion();
+            assertThat(countHits()).isEqualTo(rowCount);
+            scenario.verifyVersions();
+
+            client.sleep(Duration.ofMinutes(3));
+            assertThat(scenario.getErasureStatus().blockingOrphans()).isNotEmpty();
+            assertThat(scenario.findDeletedRows()).isNotEmpty();
+            purgeOrphans();
+            scenario.awaitErasure();
+        });
+    }
+
+    private Deletion recoverDeletions(boolean applies) {
+        List<Deletion> results = new ArrayList<>();
+        scenario.scripted.convergence.runWithDeadline(
+                "decision",
+                () -> results.add(
+                        client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, applies, "decision"))));
+        client.sleep(Duration.ofSeconds(3));
+        return results.getFirst();
+    }
+
+    private long countHits() {
+        return client.callNode(client.drawNode(), api -> api.runQuery(DATASET, ALL_ROWS))
+                .ids()
+                .length;
+    }
+
+    private void purgeOrphans() {
+        client.callWithRetries("list", ClusterApi::listOrphanedFiles).files().stream()
+                .map(OrphanedFile::ownerId)
+                .distinct()
+                .forEach(ownerId -> client.callWithRetries("purge", api -> api.purgeOrphanedFiles(ownerId)));
+    }
+
+    private void forceRecovery(Runnable restoreLog, List<String> absentWorkers) {
+        cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        restoreLog.run();
+        cluster.getLogGroup().forceRecovery();
+        cluster.listNodes(node -> !absentWorkers.contains(node.getName())).forEach(cluster::startNode);
+        scenario.scripted.adoptCluster();
+    }
+}
