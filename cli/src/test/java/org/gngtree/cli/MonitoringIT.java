@@ -117,9 +117,10 @@ class MonitoringIT {
             api.callOperation("uploadChunk", "AAAABBBB", 204, importId, 0, "two.fbin");
             api.callOperation("uploadColumns", "{\"labels\": [\"a\", \"b\"]}", 204, importId, 0);
             api.callOperation("commitImport", "", 200, importId, 1);
-            long id = awaitCommit(api.callOperation("submitBuild", "{\"plan\": {\"shuffle\": \"pull\"}}", 202, "tiny")
-                    .get("id")
-                    .asLong());
+            long id = awaitCommit(
+                    api.callOperation("submitBuild", "{\"plan\": {\"row_files\": \"on_builder\"}}", 202, "tiny")
+                            .get("id")
+                            .asLong());
             api.callOperation("getBuild", "", 200, id);
             api.callOperation("getBuildProfile", "", 200, id);
             api.callOperation("cancelBuild", "", 409, id);

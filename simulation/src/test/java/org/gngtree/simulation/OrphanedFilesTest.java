@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -219,7 +220,12 @@ class OrphanedFilesTest {
             removeNode(holder, false);
             restartNodes(() -> {});
             scripted.client.sleep(COLLECTION_TIME);
-            assertThat(listBlobFiles()).containsExactlyInAnyOrderElementsOf(copies);
+            // A power cut can bring back a deleted fourth copy, which a drain need not replace.
+            List<String> remainingCopies = listBlobFiles();
+            assertThat(remainingCopies)
+                    .hasSameElementsAs(copies)
+                    .allSatisfy(name -> assertThat(Collections.frequency(remainingCopies, name))
+                            .isBetween(scripted.cluster.getReplicaCount(), Collections.frequency(copies, name)));
         });
     }
 

@@ -24,6 +24,7 @@ class AccessControlTest {
             "POST /v1/datasets/1/query",
             "POST /v1/datasets/1/query-batch",
             "POST /v1/datasets/1/candidates",
+            "POST /v1/datasets/1/decode-vectors?file=1",
             "GET /v1/datasets/1/rows/1",
             "GET /v1/datasets",
             "GET /v1/datasets/1",
@@ -42,7 +43,8 @@ class AccessControlTest {
 
         try (var fixture = new ApiFixture(security, ApiFixture.DEFAULT_LIMITS)) {
             for (Route route : ApiRoutes.createRoutes(null)) {
-                String requestLine = route.method() + " " + route.path().replaceAll("\\{\\w+}", "1");
+                String requestLine = route.method() + " " + route.path().replaceAll("\\{\\w+}", "1")
+                        + (route.queryParameters().contains("file") ? "?file=1" : "");
                 fixture.calls.clear();
 
                 HttpResponse<String> anonymous = fixture.sendRequest(requestLine, "");
