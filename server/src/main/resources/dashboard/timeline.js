@@ -13,7 +13,7 @@ const KIND_COLORS = new Map([
   ['Build', '#4479e0'],
 ]);
 const KINDS_OF_PARTITION_TASKS = {
-  Accumulate: 'Train', CountChildren: 'Assign', DelegatedCountChildren: 'Assign', SortByShard: 'Sort', DelegatedSortByShard: 'Sort',
+  Accumulate: 'Train', CountChildren: 'Assign', DelegatedCountChildren: 'Assign', SortBySubtree: 'Sort', DelegatedSortBySubtree: 'Sort',
 };
 const LABEL_WIDTH = 96;
 const LABEL_HEIGHT = 13;

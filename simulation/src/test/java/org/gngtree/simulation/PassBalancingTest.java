@@ -25,7 +25,7 @@ class PassBalancingTest {
     private static final int WORKER_COUNT = 6;
     private static final String SLOW_WORKER = "worker-2";
     private static final String DELEGATE_COUNT = "build.delegate.CountChildren";
-    private static final String DELEGATE_SORT = "build.delegate.SortByShard";
+    private static final String DELEGATE_SORT = "build.delegate.SortBySubtree";
 
     private final ScriptedCluster scripted = new ScriptedCluster(NodeFactory.PRODUCTION, createShape());
     private final Map<String, Long> shuffleBytesBySource = new TreeMap<>();
@@ -71,7 +71,7 @@ class PassBalancingTest {
             @Override
             public void observeMessage(
                     SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                if (method.equals("build.reduce.SortByShard")) {
+                if (method.equals("build.reduce.SortBySubtree")) {
                     // The earlier passes have balanced the partitions, so the sort delegates only after another change
                     // of speed.
                     scripted.cluster.getNode("worker-4").getMachine().setBackgroundSlowdown(3);

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
@@ -87,9 +89,14 @@ class RowFileFormatTest {
     @Test
     void rowFileWithCorruptIdsIsKeptUntilItsIndexFileReturns() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
-            SimulatedNode builder =
-                    scripted.listHolders(scenario.getIndexBlob(0)).getFirst();
-            String indexName = scenario.getIndexBlob(0).name();
+            // Row 0 belongs to the chunk that is destroyed.
+            Blob index = IntStream.range(0, scenario.getVersion().shardCount())
+                    .filter(shard -> Arrays.stream(scenario.readShardIds(shard)).anyMatch(id -> id == 0))
+                    .mapToObj(scenario::getIndexBlob)
+                    .findFirst()
+                    .orElseThrow();
+            SimulatedNode builder = scripted.listHolders(index).getFirst();
+            String indexName = index.name();
             SimulatedFile indexFile = builder.getMachine().getDisk().copyFiles().get(indexName);
             String rowsName = BlobNames.getSiblingName(indexName, BlobKind.ROWS);
             SimulatedFile rowFile = scenario.listRowFiles().get(rowsName);

@@ -8,6 +8,8 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.publish.FinishedShards;
 import org.gngtree.cluster.build.publish.ShardResult;
 import org.gngtree.cluster.build.publish.VersionPublisher;
+import org.gngtree.cluster.build.shuffle.RowAssignment;
+import org.gngtree.cluster.build.shuffle.ShardPlanner;
 import org.gngtree.cluster.build.train.UpperTreeGrower;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.ProgressReporter;
@@ -15,13 +17,14 @@ import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildPhase;
+import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.tree.NodeOrder;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +42,6 @@ final class BuildRun {
     private final UpperTreeGrower grower;
     private final FinishedShards shards;
     private final VersionPublisher publisher;
-    private @Nullable InputChecksum inputChecksum;
 
     BuildRun(
             BuildServices services,
@@ -69,19 +71,36 @@ final class BuildRun {
 
     private void buildVersion() {
         UpperTree tree = grower.growTree(this::checkActive);
-        ShardPlan plan = ShardPlan.pack(tree, getBuild().subtreeRowLimit());
-        workspace.getValues().publishPlan(tree, plan);
-        if (inputChecksum == null) {
-            progress.advanceTo(BuildPhase.PARTITION, 0);
-            inputChecksum = services.shuffle.sortPartitions(workspace, job, tree, plan);
-        }
+        progress.advanceTo(BuildPhase.PARTITION, 0);
+        buildAndPublish(job, tree);
+    }
+
+    private void buildAndPublish(BuildJob sourcedJob, UpperTree tree) {
+        RowAssignment assignment = services.shuffle.assignRows(workspace, sourcedJob, tree.getLevels());
+        ShardPlan plan = loadOrSavePlan(tree, assignment);
         for (boolean isPublished = false; !isPublished; ) {
-            buildMissingShards(tree, plan);
+            buildMissingShards(sourcedJob, tree, plan, assignment);
             if (shards.getCount() == plan.getShardCount()) {
                 progress.advanceTo(BuildPhase.COMMIT, 0);
-                isPublished = publisher.tryPublishVersion(tree, inputChecksum);
+                isPublished = publisher.tryPublishVersion(tree, assignment.getChecksum());
             }
         }
+    }
+
+    /** A build that an earlier release has started may already have stored shards of the plan that it derived from the tree. */
+    private ShardPlan loadOrSavePlan(UpperTree tree, RowAssignment assignment) {
+        long buildId = job.key().id();
+        if (findLayout() == null
+                && getBuild().featureLevel() != null
+                && workspace.getInput().rowCount() > 0) {
+            leadership.commitCommand(new ShardLayout.SaveShardLayout(
+                    buildId, ShardPlanner.createLayout(node, workspace.getInput(), tree, assignment)));
+        }
+        return ShardLayout.decodePlan(leadership.getCatalog(), buildId, tree);
+    }
+
+    private @Nullable ShardLayout findLayout() {
+        return leadership.getCatalog().shardLayouts().get(job.key().id());
     }
 
     private Build getBuild() {
@@ -94,7 +113,7 @@ final class BuildRun {
         }
     }
 
-    private void buildMissingShards(UpperTree tree, ShardPlan plan) {
+    private void buildMissingShards(BuildJob sourcedJob, UpperTree tree, ShardPlan plan, RowAssignment assignment) {
         checkActive();
         shards.awaitRestorations();
         List<Integer> missingIndexes = shards.listMissingIndexes(plan);
@@ -102,16 +121,24 @@ final class BuildRun {
             return;
         }
         reportShardProgress(plan);
+        NodeOrder order = new NodeOrder(tree.getLevels());
+        ShardLayout layout = findLayout();
         TaskDispatcher<ShardResult> dispatcher = new TaskDispatcher<>(
                 node,
                 /* allowsStealing= */ true,
                 (worker, index) -> services.shardBuilder.requestShard(
-                        worker, workspace.getOwners().attachMoves(job), tree, plan, index, null),
+                        worker,
+                        workspace.getOwners().attachMoves(sourcedJob),
+                        tree,
+                        plan,
+                        index,
+                        assignment.findEmptyPartitions(order, plan.getTreeNodeIds(index)),
+                        null),
                 (index, result) -> {
                     shards.addShard(index, result);
                     reportShardProgress(plan);
                 });
-        dispatcher.runTasks(missingIndexes, plan::getRowCount, () -> {
+        dispatcher.runTasks(missingIndexes, plan::getRowCount, layout == null ? List.of() : layout.builders(), () -> {
             checkActive();
             shards.replaceTimedOutReplicas();
         });

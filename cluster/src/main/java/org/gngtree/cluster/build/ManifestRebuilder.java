@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.IndexBlobs;
+import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.cache.ShardCache;
@@ -85,14 +87,14 @@ public final class ManifestRebuilder {
         BuildJob job = BuildJob.fromCatalog(catalog, build.id(), true, node.getName());
         byte[] contents = services.workspaces.useWorkspace(job, workspace -> {
             UpperTree tree = trainUpperTree(catalog, job, workspace);
-            ShardPlan plan = ShardPlan.pack(tree, build.subtreeRowLimit());
-            workspace.getValues().publishPlan(tree, plan);
+            ShardPlan plan = ShardLayout.decodePlan(catalog, build.id(), tree);
+            workspace.getValues().publishLevels(tree.getLevels());
             List<ShardSummary> summaries = node.tasks()
                     .mapParallel(
                             IntStream.range(0, plan.getShardCount()).boxed().toList(),
                             CONCURRENCY,
                             shardIndex -> ShardSummary.fromBytes(fetchSummary(job, tree, plan, shardIndex)));
-            return Manifest.create(tree, build.subtreeRowLimit(), summaries).toBytes();
+            return Manifest.create(tree, plan, summaries).toBytes();
         });
         if (!blob.matchesContents(contents)) {
             throw new IllegalStateException(
@@ -131,7 +133,7 @@ public final class ManifestRebuilder {
                 .findRebuildTarget(index)
                 .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, index.name() + " has no readable replica"));
         return services.shardBuilder
-                .requestShard(builder, job, tree, plan, shardIndex, index)
+                .requestShard(builder, job, tree, plan, shardIndex, new BitSet(), index)
                 .summary();
     }
 

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gngtree.cluster.build.publish.ShardResult;
@@ -56,11 +57,17 @@ public final class ShardRebuilder {
         BuildJob job = BuildJob.fromCatalog(catalog, buildId, true, services.node.getName());
         services.workspaces.useWorkspace(job, workspace -> {
             Manifest manifest = services.manifests.getManifest(catalog, buildId).manifest();
-            workspace.getValues().publishPlan(manifest.getUpperTree(), manifest.getPlan());
+            workspace.getValues().publishLevels(manifest.getUpperTree().getLevels());
             int shardIndex = BlobNames.getIndex(blob.name());
             boolean isIndex = BlobKind.INDEX.matchesName(blob.name());
             ShardResult result = services.shardBuilder.requestShard(
-                    worker, job, manifest.getUpperTree(), manifest.getPlan(), shardIndex, isIndex ? blob : null);
+                    worker,
+                    job,
+                    manifest.getUpperTree(),
+                    manifest.getPlan(),
+                    shardIndex,
+                    new BitSet(),
+                    isIndex ? blob : null);
             if (!isIndex) {
                 replaceShard(blob, worker, result, manifest.getSummary(shardIndex));
             }

@@ -43,7 +43,7 @@ public final class BuildCommands {
         }
     }
 
-    private static Build requireActiveBuild(CatalogEditor editor, long buildId) {
+    static Build requireActiveBuild(CatalogEditor editor, long buildId) {
         Build build = editor.getBase().requireBuild(buildId);
         if (build.state().isFinal()) {
             throw new ApiException(

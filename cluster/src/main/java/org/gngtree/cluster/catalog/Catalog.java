@@ -41,6 +41,7 @@ import org.pcollections.TreePMap;
  * @param epochStart the record of the latest forced recovery, or null if there was none since format 5
  * @param unrecordedChange the revision of the last change of the versions or the dataset revisions, until a {@link RecordCommit} covers it
  * @param orphanReports the last report of each member that has sent one
+ * @param shardLayouts by the id of a running build or a retained version's build
  */
 public record Catalog(
         long revision,
@@ -61,7 +62,8 @@ public record Catalog(
         @Nullable RequireRecovery requiredRecovery,
         @Nullable BeginEpoch epochStart,
         @Nullable Long unrecordedChange,
-        SortedMap<String, OrphanReport> orphanReports) {
+        SortedMap<String, OrphanReport> orphanReports,
+        SortedMap<Long, ShardLayout> shardLayouts) {
 
     public static final int MAX_REPLICA_COUNT = 3;
 
@@ -86,6 +88,7 @@ public record Catalog(
             null,
             null,
             null,
+            TreePMap.empty(),
             TreePMap.empty());
 
     /** Converts decoded maps once, so that an unchanged map keeps its identity across revisions. */
@@ -105,6 +108,7 @@ public record Catalog(
         tombstones = TreePMap.fromSortedMap(tombstones);
         // Absent before format 6.
         orphanReports = TreePMap.fromSortedMap(Objects.requireNonNullElse(orphanReports, TreePMap.empty()));
+        shardLayouts = TreePMap.fromSortedMap(Objects.requireNonNullElse(shardLayouts, TreePMap.empty()));
     }
 
     public Epoch findEpoch() {

@@ -28,6 +28,7 @@ public final class CatalogEditor {
     private TreePMap<String, Catalog.IdempotentResult> idempotentResults;
     private TreePMap<String, Dataset.Tombstone> tombstones;
     private TreePMap<String, OrphanReport> orphanReports;
+    private TreePMap<Long, ShardLayout> shardLayouts;
     private @Nullable Integer minReplicaCount;
     private @Nullable RequireRecovery requiredRecovery;
     private @Nullable BeginEpoch epochStart;
@@ -51,6 +52,7 @@ public final class CatalogEditor {
         idempotentResults = TreePMap.fromSortedMap(base.idempotentResults());
         tombstones = TreePMap.fromSortedMap(base.tombstones());
         orphanReports = TreePMap.fromSortedMap(base.orphanReports());
+        shardLayouts = TreePMap.fromSortedMap(base.shardLayouts());
         minReplicaCount = base.minReplicaCount();
         requiredRecovery = base.requiredRecovery();
         epochStart = base.epochStart();
@@ -82,7 +84,8 @@ public final class CatalogEditor {
                 requiredRecovery,
                 epochStart,
                 unrecordedChange,
-                orphanReports);
+                orphanReports,
+                shardLayouts);
     }
 
     /** Makes the command need a {@link RecordCommit} if it has added or retired a version, or changed or deleted a dataset. */
@@ -215,6 +218,13 @@ public final class CatalogEditor {
 
     void putBuild(Build build) {
         builds = builds.plus(build.id(), build);
+        if (build.state().isFinal() && build.version() == null) {
+            shardLayouts = shardLayouts.minus(build.id());
+        }
+    }
+
+    void putShardLayout(long buildId, ShardLayout layout) {
+        shardLayouts = shardLayouts.plus(buildId, layout);
     }
 
     void removeBuild(long id) {
@@ -320,6 +330,7 @@ public final class CatalogEditor {
     private void removeVersionBlobs(Version version) {
         BuildKey key = base.getBuildKey(version.buildId());
         removeBlob(key.getManifestName());
+        shardLayouts = shardLayouts.minus(version.buildId());
         for (int shardIndex = 0; shardIndex < version.shardCount(); shardIndex++) {
             removeBlob(key.getIndexName(shardIndex));
             removeBlob(key.getShardName(shardIndex));

@@ -45,6 +45,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(BuildCommands.SaveCheckpoint.class),
     @JsonSubTypes.Type(BuildSources.ChooseSources.class),
     @JsonSubTypes.Type(BuildSources.ReplaceRowFiles.class),
+    @JsonSubTypes.Type(ShardLayout.SaveShardLayout.class),
     @JsonSubTypes.Type(BuildCommands.PublishVersion.class),
     @JsonSubTypes.Type(BuildCommands.FinishBuild.class),
     @JsonSubTypes.Type(RequestCommands.ApplyRequest.class),

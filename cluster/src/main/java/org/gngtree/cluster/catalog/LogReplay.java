@@ -101,6 +101,7 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 catalog.requiredRecovery(),
                 catalog.epochStart(),
                 catalog.unrecordedChange(),
+                TreePMap.empty(),
                 TreePMap.empty());
     }
 

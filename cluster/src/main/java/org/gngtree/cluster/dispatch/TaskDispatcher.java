@@ -18,6 +18,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -32,7 +33,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 /**
  * Runs idempotent tasks that any worker can execute, with retries and speculation.
  *
- * <p>Tasks are queued from the heaviest down, each on the worker with the least weight so far. That keeps the tail short, and is repeatable, so a second dispatch finds the results that
+ * <p>Tasks are queued from the heaviest down, each on its preferred worker, or else on the one with the least weight so far. That keeps the tail short, and is repeatable, so a second dispatch finds the results that
  * the workers remember. The tasks of an unavailable worker go to the others. A task that straggles, or whose worker counts as slow, gets a duplicate, and the first result wins.
  *
  * @param <R> the result type
@@ -119,7 +120,7 @@ public final class TaskDispatcher<R> {
     }
 
     /** Returns the initial worker of each task, heaviest task first. */
-    public static Map<Integer, String> assignTasks(
+    private static Map<Integer, String> assignTasks(
             List<Integer> taskIndexes, IntToLongFunction weights, List<String> workerNames) {
         checkWorkersExist(workerNames);
         long[] totals = new long[workerNames.size()];
@@ -127,32 +128,47 @@ public final class TaskDispatcher<R> {
                 Comparator.<Integer>comparingLong(worker -> totals[worker]).thenComparingInt(worker -> worker));
         IntStream.range(0, totals.length).forEach(lightest::add);
         Map<Integer, String> assignment = new LinkedHashMap<>();
-        taskIndexes.stream()
-                .sorted(Comparator.comparingLong(weights::applyAsLong).reversed())
-                .forEachOrdered(index -> {
-                    int worker = lightest.remove();
-                    totals[worker] += weights.applyAsLong(index);
-                    lightest.add(worker);
-                    assignment.put(index, workerNames.get(worker));
-                });
+        sortByWeight(taskIndexes, weights).forEach(index -> {
+            int worker = lightest.remove();
+            totals[worker] += weights.applyAsLong(index);
+            lightest.add(worker);
+            assignment.put(index, workerNames.get(worker));
+        });
         return assignment;
+    }
+
+    private static List<Integer> sortByWeight(List<Integer> taskIndexes, IntToLongFunction weights) {
+        return taskIndexes.stream()
+                .sorted(Comparator.comparingLong(weights::applyAsLong).reversed())
+                .toList();
     }
 
     /** Runs tasks of equal weight. */
     public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
-        runTasks(taskIndexes, index -> 1, checkActive);
+        runTasks(taskIndexes, index -> 1, List.of(), checkActive);
     }
 
-    /** Runs the tasks, and throws if one fails repeatedly, no worker is available or {@code checkActive} throws. */
-    public void runTasks(List<Integer> taskIndexes, IntToLongFunction weights, Runnable checkActive) {
+    /**
+     * Runs the tasks, and throws if one fails repeatedly, no worker is available or {@code checkActive} throws.
+     *
+     * @param preferredWorkers by task index, the worker that has most of the task's input; empty if there are none
+     */
+    public void runTasks(
+            List<Integer> taskIndexes, IntToLongFunction weights, List<String> preferredWorkers, Runnable checkActive) {
         if (taskIndexes.isEmpty()) {
             return;
         }
-
         refreshWorkers();
+        Set<String> availableWorkers = Set.copyOf(queues.getAvailableWorkers());
+        Map<Boolean, List<Integer>> indexesByIsPlaced = taskIndexes.stream()
+                .collect(Collectors.partitioningBy(index ->
+                        !preferredWorkers.isEmpty() && availableWorkers.contains(preferredWorkers.get(index))));
         SequencedMap<Task, String> assignment = new LinkedHashMap<>();
-        assignTasks(taskIndexes, weights, queues.getAvailableWorkers())
-                .forEach((index, name) -> assignment.put(new Task(index, weights.applyAsLong(index)), name));
+        sortByWeight(indexesByIsPlaced.getOrDefault(true, List.of()), weights)
+                .forEach(index ->
+                        assignment.put(new Task(index, weights.applyAsLong(index), true), preferredWorkers.get(index)));
+        assignTasks(indexesByIsPlaced.getOrDefault(false, List.of()), weights, queues.getAvailableWorkers())
+                .forEach((index, name) -> assignment.put(new Task(index, weights.applyAsLong(index), false), name));
         queues.addTasks(assignment);
         meanTaskWeight =
                 taskIndexes.stream().mapToLong(weights::applyAsLong).average().orElseThrow();

@@ -108,12 +108,16 @@ final class TaskQueues {
         return null;
     }
 
-    /** Takes the heaviest task within the limit from the longest queue, so that a slow worker ends with its lightest tasks. */
+    /**
+     * Takes the heaviest task within the limit from the longest queue, so that a slow worker ends with its lightest tasks. The input of a placed
+     * task would have to cross the network, so only a worker that can start it at once takes it.
+     */
     private @Nullable Task stealTask(WorkerState worker) {
         Deque<Task> longest =
                 Collections.max(workers.values(), Comparator.comparingInt(other -> other.queue.size())).queue;
         Optional<Task> task = longest.stream()
-                .filter(candidate -> isWithinLimit(worker, candidate))
+                .filter(candidate -> isWithinLimit(worker, candidate)
+                        && (!candidate.isPlaced || worker.runningAttemptCount < worker.slotCount))
                 .findFirst();
         task.ifPresent(longest::remove);
         return task.orElse(null);

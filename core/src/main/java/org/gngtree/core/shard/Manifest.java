@@ -3,12 +3,13 @@ package org.gngtree.core.shard;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import org.gngtree.core.data.Buffers;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.FileHeader;
@@ -20,23 +21,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything about one index except its shards' contents: the upper tree and each shard's summary. Immutable. */
 public final class Manifest {
+    /** Its plan follows from {@link ShardPlan#pack}. */
     private static final int VERSION_INITIAL = 1;
 
-    /** A manifest identifies itself by its tree digest, so it has no instance id. */
-    private static final FileHeader HEADER = new FileHeader("manifest", VERSION_INITIAL, "");
+    private static final int VERSION_WITH_PLAN = 2;
 
     private final UpperTree upperTree;
-    private final long targetRowCount;
+
     private final ShardPlan plan;
     private final List<ShardSummary> summaries;
     private final String treeDigest;
     private final long leafCount;
     private final int maxLeafSize;
 
-    private Manifest(UpperTree upperTree, long targetRowCount, List<ShardSummary> summaries) {
+    private Manifest(UpperTree upperTree, ShardPlan plan, List<ShardSummary> summaries) {
         this.upperTree = upperTree;
-        this.targetRowCount = targetRowCount;
-        this.plan = ShardPlan.pack(upperTree, targetRowCount);
+        this.plan = plan;
         this.summaries = List.copyOf(summaries);
         if (summaries.size() != plan.getShardCount()) {
             throw new IllegalArgumentException(
@@ -65,11 +65,21 @@ public final class Manifest {
     /**
      * Creates the manifest of a complete upper tree.
      *
-     * @param summaries one for each shard of {@code ShardPlan.pack(upperTree, targetRowCount)}, in order
+     * @param summaries one for each shard of {@code plan}, in order
      * @throws IllegalArgumentException if a subtree's row count differs from the upper tree's
      */
+    public static Manifest create(UpperTree upperTree, ShardPlan plan, List<ShardSummary> summaries) {
+        return new Manifest(upperTree, plan, summaries);
+    }
+
+    /** Creates the manifest with the plan of {@link ShardPlan#pack}. */
     public static Manifest create(UpperTree upperTree, long targetRowCount, List<ShardSummary> summaries) {
-        return new Manifest(upperTree, targetRowCount, summaries);
+        return create(upperTree, ShardPlan.pack(upperTree, targetRowCount), summaries);
+    }
+
+    /** A manifest identifies itself by its tree digest, so it has no instance id. */
+    private static FileHeader createHeader(int version) {
+        return new FileHeader("manifest", version, "");
     }
 
     private static void checkRowCounts(UpperTree tree, int shard, int[] treeNodeIds, List<SubtreeSummary> subtrees) {
@@ -129,17 +139,22 @@ public final class Manifest {
     }
 
     /**
-     * Returns the file: the header, a frame with int64 target row count and int32 shard count, a frame with the upper tree,
+     * Returns the file: the header, a frame with the plan (in version 1: int64 target row count and int32 shard count), a frame with the upper tree,
      * and one frame for each shard's summary.
      */
     public byte[] toBytes() {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
-            SectionWriter writer = new SectionWriter(output, HEADER);
-            writer.writeFrame(Buffers.allocate(Long.BYTES + Integer.BYTES)
-                    .putLong(targetRowCount)
-                    .putInt(summaries.size())
-                    .array());
+            OptionalLong targetRowCount = plan.getTargetRowCount();
+            SectionWriter writer = new SectionWriter(
+                    output, createHeader(targetRowCount.isPresent() ? VERSION_INITIAL : VERSION_WITH_PLAN));
+            writer.writeFrame(
+                    targetRowCount.isEmpty()
+                            ? plan.toBytes()
+                            : Buffers.allocate(Long.BYTES + Integer.BYTES)
+                                    .putLong(targetRowCount.getAsLong())
+                                    .putInt(summaries.size())
+                                    .array());
             writer.writeFrame(upperTree.toBytes());
             for (ShardSummary summary : summaries) {
                 writer.writeFrame(summary.toBytes());
@@ -151,16 +166,19 @@ public final class Manifest {
     }
 
     public static Manifest fromBytes(byte[] bytes) throws IOException {
-        SectionReader reader = new SectionReader(new ArrayByteSource(bytes), HEADER);
-        ByteBuffer shape = Buffers.wrap(reader.readFrame());
-        long targetRowCount = shape.getLong();
-        int shardCount = shape.getInt();
+        ByteSource source = new ArrayByteSource(bytes);
+        int version = Math.clamp(FileHeader.readHeader(source).formatVersion(), VERSION_INITIAL, VERSION_WITH_PLAN);
+        SectionReader reader = new SectionReader(source, createHeader(version));
+        byte[] planBytes = reader.readFrame();
         UpperTree upperTree = UpperTree.fromBytes(reader.readFrame());
+        ShardPlan plan = version == VERSION_INITIAL
+                ? ShardPlan.pack(upperTree, Buffers.wrap(planBytes).getLong())
+                : ShardPlan.fromBytes(upperTree, planBytes);
         List<ShardSummary> summaries = new ArrayList<>();
-        while (summaries.size() < shardCount) {
+        while (summaries.size() < plan.getShardCount()) {
             summaries.add(ShardSummary.fromBytes(reader.readFrame()));
         }
         reader.checkEndOfFile();
-        return new Manifest(upperTree, targetRowCount, summaries);
+        return new Manifest(upperTree, plan, summaries);
     }
 }

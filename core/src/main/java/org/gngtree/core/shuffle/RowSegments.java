@@ -10,6 +10,7 @@ import org.gngtree.core.io.BitStream;
 import org.gngtree.core.io.RowPacker;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.tree.AssignedRows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wire form of assigned rows: a block of {@link RowPacker}, the count and the list of its distinct tree node ids as LEB128
@@ -158,13 +159,16 @@ public final class RowSegments {
         }
     }
 
-    /** Collects the rows of segments into one block per tree node id. Not thread-safe. */
+    /** Collects the rows of segments into one block per tree node id, and drops those of other tree nodes. Not thread-safe. */
     public static final class Collector {
         private final RowPacker packer = new RowPacker();
         private final BitStream indexBits = new BitStream();
         private final int[] sortedNodeIds;
         private final RowBlock[] blocks;
         private final RowBlock scratch;
+
+        /** Null until {@link #startDroppingDuplicates}. */
+        private @Nullable IdSet collectedIds;
 
         /** Creates a collector that appends the rows of {@code treeNodeIds[i]} to {@code blocks.get(i)}. */
         public Collector(int[] treeNodeIds, List<RowBlock> blocks) {
@@ -174,6 +178,49 @@ public final class RowSegments {
                 this.blocks[Arrays.binarySearch(sortedNodeIds, treeNodeIds[index])] = blocks.get(index);
             }
             this.scratch = new RowBlock(blocks.getFirst().getDimension(), 0);
+        }
+
+        /** From now on, drops each row whose id has been collected. The blocks must have the capacity for all their rows. */
+        public void startDroppingDuplicates() {
+            if (collectedIds == null) {
+                IdSet ids = new IdSet(Arrays.stream(blocks)
+                        .mapToInt(block -> block.getIds().length)
+                        .sum());
+                for (RowBlock block : blocks) {
+                    Arrays.stream(block.getIds(), 0, block.getRowCount()).forEach(ids::addId);
+                }
+                collectedIds = ids;
+            }
+        }
+
+        /** Adds {@code rows}, of which row i belongs to {@code treeNodeIds[offset + i]}. */
+        public void addRows(RowBlock rows, int[] treeNodeIds, int offset) {
+            for (int start = 0, end = 1; start < rows.getRowCount(); start = end++) {
+                while (end < rows.getRowCount() && treeNodeIds[offset + end] == treeNodeIds[offset + start]) {
+                    end++;
+                }
+                addRange(rows, start, end, findBlock(treeNodeIds[offset + start]));
+            }
+        }
+
+        private @Nullable RowBlock findBlock(int treeNodeId) {
+            int index = Arrays.binarySearch(sortedNodeIds, treeNodeId);
+            return index < 0 ? null : blocks[index];
+        }
+
+        private void addRange(RowBlock rows, int start, int end, @Nullable RowBlock target) {
+            if (target == null) {
+                return;
+            }
+            if (collectedIds == null) {
+                target.copyRows(rows, start, target.reserveRows(end - start), end - start);
+                return;
+            }
+            for (int row = start; row < end; row++) {
+                if (collectedIds.addId(rows.getId(row))) {
+                    target.addRow(rows, row);
+                }
+            }
         }
 
         /** Adds the rows of all remaining segments of {@code buffer}. */
@@ -193,14 +240,18 @@ public final class RowSegments {
         }
 
         private void distributeRows(ByteBuffer buffer) {
-            RowBlock[] targets = new RowBlock[(int) Buffers.getVarint(buffer)];
+            @Nullable RowBlock[] targets = new RowBlock[(int) Buffers.getVarint(buffer)];
             for (int index = 0; index < targets.length; index++) {
-                targets[index] = blocks[Arrays.binarySearch(sortedNodeIds, (int) Buffers.getVarint(buffer))];
+                targets[index] = findBlock((int) Buffers.getVarint(buffer));
             }
             int bitCount = countIndexBits(targets.length);
             indexBits.startReading(buffer);
+            if (targets.length == 1) {
+                addRange(scratch, 0, scratch.getRowCount(), targets[0]);
+                return;
+            }
             for (int row = 0; row < scratch.getRowCount(); row++) {
-                targets[(int) indexBits.readBits(bitCount) & ((1 << bitCount) - 1)].addRow(scratch, row);
+                addRange(scratch, row, row + 1, targets[(int) indexBits.readBits(bitCount) & ((1 << bitCount) - 1)]);
             }
         }
     }

@@ -53,6 +53,46 @@ class ManifestTest {
     }
 
     @Test
+    void recordedPlanSurvivesTheFile() throws IOException {
+        Manifest packed = TestIndex.build(rows, 32, 700).manifest();
+        List<Integer> shards = IntStream.range(0, packed.getPlan().getShardCount())
+                .boxed()
+                .toList()
+                .reversed();
+        ShardPlan plan = ShardPlan.fromShards(
+                packed.getUpperTree(),
+                shards.stream().map(packed.getPlan()::getTreeNodeIds).toList());
+        byte[] bytes = Manifest.create(
+                        packed.getUpperTree(),
+                        plan,
+                        shards.stream().map(packed::getSummary).toList())
+                .toBytes();
+
+        Manifest manifest = Manifest.fromBytes(bytes);
+
+        assertThat(manifest.getTreeDigest()).isEqualTo(packed.getTreeDigest());
+        assertThat(manifest.getPlan().getTreeNodeIds(0)).isEqualTo(plan.getTreeNodeIds(0));
+        assertThat(manifest.toBytes()).isEqualTo(bytes);
+    }
+
+    @Test
+    void planOfInterleavedSubtreesIsDecodedOnlyForItsTree() throws IOException {
+        UpperTree tree = TestIndex.build(rows, 32, 100).manifest().getUpperTree();
+        List<int[]> shards = IntStream.range(0, 3)
+                .mapToObj(shard -> Arrays.stream(tree.getSubtreeNodeIds())
+                        .filter(treeNodeId -> treeNodeId % 3 == shard)
+                        .toArray())
+                .toList();
+        byte[] bytes = ShardPlan.fromShards(tree, shards).toBytes();
+
+        assertThat(IntStream.range(0, 3).mapToObj(ShardPlan.fromBytes(tree, bytes)::getTreeNodeIds))
+                .containsExactlyElementsOf(shards);
+        assertThatThrownBy(() -> ShardPlan.fromBytes(
+                        TestIndex.build(rows, 32, 700).manifest().getUpperTree(), bytes))
+                .hasMessageContaining("subtrees, expected");
+    }
+
+    @Test
     void refusesMissingOrMismatchedSummaries() throws IOException {
         Manifest manifest = TestIndex.build(rows, 32, 700).manifest();
         List<ShardSummary> summaries = IntStream.range(0, manifest.getPlan().getShardCount())

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build.publish;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -51,12 +52,19 @@ public final class ShardBuilder {
     }
 
     /**
-     * Has {@code worker} build a shard of the published {@code plan}.
+     * Has {@code worker} build a shard of {@code plan}. The levels of {@code tree} must be published.
      *
+     * @param emptyPartitions the indexes of partitions that have no row of the shard
      * @param expectedBlob the file to reproduce on that worker alone; null for a new, replicated shard
      */
     public ShardResult requestShard(
-            String worker, BuildJob job, UpperTree tree, ShardPlan plan, int shardIndex, @Nullable Blob expectedBlob) {
+            String worker,
+            BuildJob job,
+            UpperTree tree,
+            ShardPlan plan,
+            int shardIndex,
+            BitSet emptyPartitions,
+            @Nullable Blob expectedBlob) {
         int[] treeNodeIds = plan.getTreeNodeIds(shardIndex);
         List<NodeSpec> specs =
                 Arrays.stream(treeNodeIds).mapToObj(tree::getSpec).toList();
@@ -64,7 +72,14 @@ public final class ShardBuilder {
                 .callNode(
                         worker,
                         ShardRequest.METHOD,
-                        new ShardRequest(job, tree.getLevels().size(), shardIndex, treeNodeIds, specs, expectedBlob));
+                        new ShardRequest(
+                                job,
+                                tree.getLevels().size(),
+                                shardIndex,
+                                treeNodeIds,
+                                specs,
+                                emptyPartitions.toByteArray(),
+                                expectedBlob));
     }
 
     private ShardResult handleRequest(Workspace workspace, ShardRequest request) {
@@ -88,17 +103,16 @@ public final class ShardBuilder {
     }
 
     private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request) {
-        workspace.getValues().getLevels(request.job(), request.levelCount());
-        workspace.getValues().getShardMap(request.job());
         List<RowBlock> blocks = request.specs().stream()
                 .map(spec -> new RowBlock(workspace.getInput().dimension(), Math.toIntExact(spec.rowCount())))
                 .toList();
         recordStep(request, "Pull", () -> {
-            shuffle.pullShard(
+            shuffle.pullSubtrees(
                     workspace,
                     request.job(),
                     request.levelCount(),
-                    request.shardIndex(),
+                    request.treeNodeIds(),
+                    BitSet.valueOf(request.emptyPartitions()),
                     new RowSegments.Collector(request.treeNodeIds(), blocks));
             return true;
         });

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks a worker to build the shard with the subtrees {@code treeNodeIds}.
  *
+ * @param emptyPartitions a bit for each partition that has no row of the shard
  * @param expectedBlob the file to reproduce on that worker alone; null for a new, replicated shard
  */
 record ShardRequest(
@@ -18,6 +19,7 @@ record ShardRequest(
         int shardIndex,
         int[] treeNodeIds,
         List<NodeSpec> specs,
+        byte[] emptyPartitions,
         @Nullable Blob expectedBlob)
         implements BuildJob.Request {
     static final RpcMethod<ShardRequest, ShardResult> METHOD = RpcMethod.define(

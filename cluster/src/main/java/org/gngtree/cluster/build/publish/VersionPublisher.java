@@ -9,10 +9,10 @@ import java.util.Set;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.cache.VersionLoader;
@@ -20,6 +20,7 @@ import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
 
 /** Commits the finished shards of one build as a version, once each file has loaded on enough replicas. */
@@ -79,8 +80,8 @@ public final class VersionPublisher {
     }
 
     private Manifest createManifest(UpperTree tree, InputChecksum inputChecksum) {
-        Build build = leadership.getCatalog().requireBuild(key.id());
-        Manifest manifest = Manifest.create(tree, build.subtreeRowLimit(), shards.listSummaries());
+        ShardPlan plan = ShardLayout.decodePlan(leadership.getCatalog(), key.id(), tree);
+        Manifest manifest = Manifest.create(tree, plan, shards.listSummaries());
         inputChecksum
                 .findMismatch(leadership.getCatalog().getInput(key.id()), manifest)
                 .or(() -> inputChecksum.findAttributeMismatch(manifest))

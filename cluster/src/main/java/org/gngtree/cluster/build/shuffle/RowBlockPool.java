@@ -17,13 +17,11 @@ final class RowBlockPool {
         this.dimension = dimension;
     }
 
-    /** Returns an empty block with a capacity of {@code rowCount} rows, or up to an eighth more. */
+    /** Returns an empty block with a capacity of {@code rowCount} rows or more. A sort slot has room for any of them. */
     RowBlock acquireBlock(int rowCount) {
         for (WeakReference<RowBlock> reference; (reference = freeBlocks.pollFirst()) != null; ) {
             RowBlock block = reference.get();
-            if (block != null
-                    && block.getIds().length >= rowCount
-                    && block.getIds().length <= rowCount + rowCount / 8) {
+            if (block != null && block.getIds().length >= rowCount) {
                 block.clear();
                 return block;
             }

@@ -1,39 +1,49 @@
 package org.gngtree.cluster.build.shuffle;
 
+import java.util.BitSet;
+import java.util.List;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.ReduceTree;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
+import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.cluster.storage.InputChecksum;
-import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.RowSegments;
-import org.gngtree.core.tree.UpperTree;
+import org.gngtree.core.tree.Level;
 
-/** Moves the rows of a build between workers. */
+/** Assigns the rows of a build to its subtrees, and moves them to the workers that build those. See journal/bucketed-shuffle.md. */
 public final class Shuffle {
+    private final NodeContext node;
     private final RowExchange exchange;
-    private final ReduceTree<SortTask.Arguments, InputChecksum> sorter;
+    private final ReduceTree<Integer, RowAssignment> sorter;
+    private final SubtreePuller puller;
 
     public Shuffle(NodeContext node, BlobStore store, Workspaces workspaces, BuildRecorder recorder) {
-        exchange = new RowExchange(node, store, workspaces);
+        this.node = node;
+        exchange = new RowExchange(node, workspaces);
+        RunStores stores = new RunStores(node, store);
+        sorter = new ReduceTree<>(node, workspaces, recorder, new SortTask(node, stores));
+        puller = new SubtreePuller(node, new SubtreeSource(node, workspaces, stores));
         PeerConnector connector = new PeerConnector(node);
-        sorter = new ReduceTree<>(node, workspaces, recorder, new SortTask(exchange));
         workspaces.addStartListener(_ -> connector.openConnections());
     }
 
     /**
-     * Sorts all partitions by shard, and returns the input's checksums. No pull starts earlier, because hundreds of waiting
-     * calls delay the slowest sort; see journal/stragglers.md.
+     * Has the workers read all partitions of {@code job} once, and sort the rows by their node below {@code levels}. The leader remembers the
+     * last result. No pull starts earlier, because hundreds of waiting calls delay the slowest sort; see journal/stragglers.md.
      */
-    public InputChecksum sortPartitions(Workspace workspace, BuildJob job, UpperTree tree, ShardPlan plan) {
-        if (plan.getShardCount() == 0) {
-            return InputChecksum.EMPTY;
+    public RowAssignment assignRows(Workspace workspace, BuildJob job, List<Level> levels) {
+        workspace.getValues().publishLevels(levels);
+        if (workspace.getSources(job).listPartitionIndexes().isEmpty()) {
+            return RowAssignment.EMPTY;
         }
-        return sorter.reduceAll(
-                workspace, job, new SortTask.Arguments(tree.getLevels().size()));
+        Memoizer<PassKey, RowAssignment> results =
+                workspace.getStageState(Passes.class, () -> new Passes(new Memoizer<>())).results;
+        PassKey key = new PassKey(levels.size(), job.sourceGeneration());
+        results.removeKeys(other -> !other.equals(key));
+        return results.getValue(key, () -> sorter.reduceAll(workspace, job, levels.size()));
     }
 
     /** Adds the sample of each of the open {@code treeNodeIds} to {@code collector}. */
@@ -41,14 +51,33 @@ public final class Shuffle {
             Workspace workspace, BuildJob job, int levelCount, int[] treeNodeIds, RowSegments.Collector collector) {
         PullRequest request =
                 new PullRequest(job, levelCount, workspace.getInput().listPartitionIndexes(), treeNodeIds);
-        exchange.pullRows(workspace, PullKind.SAMPLE, request, collector::addSegments);
+        exchange.pullRows(workspace, request, collector::addSegments);
     }
 
-    /** Adds the rows of a shard to {@code collector}. */
-    public void pullShard(
-            Workspace workspace, BuildJob job, int levelCount, int shardIndex, RowSegments.Collector collector) {
-        PullRequest request =
-                new PullRequest(job, levelCount, workspace.getInput().listPartitionIndexes(), new int[] {shardIndex});
-        exchange.pullRows(workspace, PullKind.SHARD, request, collector::addSegments);
+    /**
+     * Adds the rows of the subtrees {@code treeNodeIds} to {@code collector}. A partition that has not been sorted is sorted on demand.
+     *
+     * @param emptyPartitions the indexes of partitions that have none of these rows
+     */
+    public void pullSubtrees(
+            Workspace workspace,
+            BuildJob job,
+            int levelCount,
+            int[] treeNodeIds,
+            BitSet emptyPartitions,
+            RowSegments.Collector collector) {
+        // The sources fetch the levels from this node.
+        workspace.getValues().getLevels(job, levelCount);
+        List<Integer> partitions = workspace.getSources(job).listPartitionIndexes().stream()
+                .filter(index -> !emptyPartitions.get(index))
+                .toList();
+        puller.pullRows(
+                workspace,
+                new SubtreeRequest(job.forwardFrom(node.getName()), levelCount, partitions, treeNodeIds, null),
+                collector);
     }
+
+    private record PassKey(int levelCount, int sourceGeneration) {}
+
+    private record Passes(Memoizer<PassKey, RowAssignment> results) implements Workspace.StageState {}
 }

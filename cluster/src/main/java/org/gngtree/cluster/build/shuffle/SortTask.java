@@ -1,27 +1,42 @@
 package org.gngtree.cluster.build.shuffle;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.PartitionTask;
 import org.gngtree.cluster.build.workspace.SharedValues;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.shuffle.NodeStatistics;
 
-/** Sorts the rows by shard, and returns their checksums. */
-final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum> {
-    private final RowExchange exchange;
+/** Assigns the rows through as many levels as its argument says, sorts them into runs, and returns their counts and checksums. */
+final class SortTask implements PartitionTask<Integer, RowAssignment> {
+    /** A run of row files has a few dozen subtrees with many rows. With a new seed, the further counts would not affect the placement. */
+    private static final int MAX_REPORTED_NODE_COUNT = 256;
 
-    SortTask(RowExchange exchange) {
-        this.exchange = exchange;
+    private final NodeContext node;
+    private final RunStores stores;
+
+    SortTask(NodeContext node, RunStores stores) {
+        this.node = node;
+        this.stores = stores;
     }
 
     @Override
     public String getName() {
-        return "SortByShard";
+        return "SortBySubtree";
     }
 
     @Override
@@ -30,13 +45,13 @@ final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum>
     }
 
     @Override
-    public Codec<Arguments> getArgumentCodec() {
-        return Codec.createCbor(Arguments.class);
+    public Codec<Integer> getArgumentCodec() {
+        return Codec.createCbor(Integer.class);
     }
 
     @Override
-    public Codec<InputChecksum> getResultCodec() {
-        return Codec.createCbor(InputChecksum.class);
+    public Codec<RowAssignment> getResultCodec() {
+        return RowAssignment.CODEC;
     }
 
     @Override
@@ -45,19 +60,56 @@ final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum>
     }
 
     @Override
-    public void fetchValues(SharedValues values, BuildJob job, Arguments arguments) {
-        values.getLevels(job, arguments.levelCount);
-        values.getShardMap(job);
+    public void fetchValues(SharedValues values, BuildJob job, Integer levelCount) {
+        values.getLevels(job, levelCount);
     }
 
     @Override
-    public Function<List<Integer>, InputChecksum> prepareTask(Workspace workspace, BuildJob job, Arguments arguments) {
-        return batch -> {
-            exchange.getStore(workspace).planRun(batch);
-            return batch.stream()
-                    .map(index -> exchange.getStore(workspace).sortPartition(job, arguments.levelCount, index))
-                    .reduce(InputChecksum.EMPTY, this::mergeResults);
-        };
+    public Function<List<Integer>, RowAssignment> prepareTask(Workspace workspace, BuildJob job, Integer levelCount) {
+        RunStore store = stores.getStore(workspace, job, levelCount);
+        return batch -> summarizeBatch(
+                store,
+                workspace.getSources(job),
+                batch,
+                store.startBatch(job, batch).stream().map(Tasks::joinUnwrapped).toList());
+    }
+
+    private RowAssignment summarizeBatch(
+            RunStore store, SourcePlan sources, List<Integer> batch, List<StoredRun> runs) {
+        NodeStatistics clustered = NodeStatistics.EMPTY;
+        NodeStatistics unclustered = NodeStatistics.EMPTY;
+        InputChecksum checksum = InputChecksum.EMPTY;
+        long readNanos = 0;
+        for (int index = 0; index < batch.size(); index++) {
+            StoredRun run = runs.get(index);
+            NodeStatistics statistics = store.readStatistics(run, batch.get(index));
+            if (sources.isClustered(batch.get(index))) {
+                clustered = clustered.merge(statistics);
+            } else {
+                unclustered = unclustered.merge(statistics);
+            }
+            checksum = checksum.addChecksum(run.getMember(batch.get(index)).checksum());
+            readNanos += run.readNanos() / run.members().size();
+        }
+        NodeStatistics total = clustered.merge(unclustered);
+        BitSet ranges = new BitSet();
+        for (int treeNodeId : total.listTreeNodeIds()) {
+            ranges.set(WorkerSummary.getRangeIndex(store.getOrder(), treeNodeId));
+        }
+        WorkerSummary summary = new WorkerSummary(
+                batch, ranges.toByteArray(), selectLargestCounts(clustered), sources.countMaxRows(batch), readNanos);
+        return new RowAssignment(total, checksum, new TreeMap<>(Map.of(node.getName(), summary)));
+    }
+
+    private static SortedMap<Integer, Long> selectLargestCounts(NodeStatistics statistics) {
+        SortedMap<Integer, Long> counts = new TreeMap<>();
+        Arrays.stream(statistics.listTreeNodeIds())
+                .boxed()
+                .sorted(Comparator.<Integer>comparingLong(statistics::getRowCount)
+                        .reversed())
+                .limit(MAX_REPORTED_NODE_COUNT)
+                .forEach(treeNodeId -> counts.put(treeNodeId, statistics.getRowCount(treeNodeId)));
+        return counts;
     }
 
     @Override
@@ -66,9 +118,7 @@ final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum>
     }
 
     @Override
-    public InputChecksum mergeResults(InputChecksum first, InputChecksum second) {
-        return first.addChecksum(second);
+    public RowAssignment mergeResults(RowAssignment first, RowAssignment second) {
+        return first.merge(second);
     }
-
-    record Arguments(int levelCount) {}
 }

@@ -39,6 +39,11 @@ public record BuildInput(
         return subtreeRowLimit * dimension * Float.BYTES;
     }
 
+    /** Returns an upper bound of the size of {@code count} rows and their payloads in the shuffle. */
+    public long estimateShuffleBytes(long count) {
+        return BuildSizing.estimateEncodedBytes(count, dimension) + columns.estimateEncodedBytes(count);
+    }
+
     public List<Integer> listPartitionIndexes() {
         return IntStream.range(0, partitions.size()).boxed().toList();
     }

@@ -14,7 +14,7 @@ public final class BuildSizing {
     /** One thread writes a shard, so a large worker needs at least one for each of its task slots. */
     private static final int SHARDS_PER_TASK_SLOT = 2;
     /** Smaller subtrees make the upper tree, which every node receives, large in relation to a worker's rows. */
-    private static final int PREFERRED_MIN_SUBTREE_ROW_COUNT = 100_000;
+    private static final int PREFERRED_MIN_SUBTREE_ROW_COUNT = 160_000;
     /** The id, the checksum and the tree node id or leaf index that accompany a row. */
     private static final int ROW_OVERHEAD_BYTES = 16;
 

@@ -12,14 +12,12 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Memoizer;
-import org.gngtree.core.shard.ShardPlan;
-import org.gngtree.core.shuffle.ShardMap;
 import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.OpenNodes;
 import org.gngtree.core.tree.UpperTree;
 
 /**
- * The parts of one build's upper tree and plan that workers need. A name always denotes the same value. A node that lacks one
+ * The parts of one build's upper tree that workers need. A name always denotes the same value. A node that lacks one
  * fetches it from the sender of its request, which turns a reduce tree into a broadcast tree.
  */
 public final class SharedValues {
@@ -29,9 +27,7 @@ public final class SharedValues {
     private static final String LEVEL_PREFIX = "level-";
     private static final String OPEN_NODES_PREFIX = "open-nodes-";
     private static final String MOVES_PREFIX = "moves-";
-    private static final String SHARD_MAP_NAME = "shard-map";
     private static final Codec<OpenNodes> OPEN_NODES_CODEC = Codec.createCbor(OpenNodes.class);
-    private static final Codec<ShardMap> SHARD_MAP_CODEC = Codec.createCbor(ShardMap.class);
     private static final Codec<PartitionOwners.Moves> MOVES_CODEC = Codec.createCbor(PartitionOwners.Moves.class);
 
     final ValueBroadcast broadcast;
@@ -62,17 +58,16 @@ public final class SharedValues {
     /** Publishes the levels of {@code tree} and the nodes that its next level splits, and returns those encoded nodes. */
     private byte[] publishTree(UpperTree tree) {
         List<Level> levels = tree.getLevels();
-        for (int index = 0; index < levels.size(); index++) {
-            publishLevel(index, levels.get(index));
-        }
+        publishLevels(levels);
         return encodedValues.getValue(
                 OPEN_NODES_PREFIX + levels.size(),
                 () -> OPEN_NODES_CODEC.encoder().apply(OpenNodes.fromTree(tree)));
     }
 
-    public void publishPlan(UpperTree tree, ShardPlan plan) {
-        publishTree(tree);
-        encodedValues.getValue(SHARD_MAP_NAME, () -> SHARD_MAP_CODEC.encoder().apply(ShardMap.fromPlan(tree, plan)));
+    public void publishLevels(List<Level> levels) {
+        for (int index = 0; index < levels.size(); index++) {
+            publishLevel(index, levels.get(index));
+        }
     }
 
     /** Returns the id of {@code moves}. It is random, because they depend on timing and on the leader. */
@@ -101,10 +96,6 @@ public final class SharedValues {
 
     public OpenNodes getOpenNodes(BuildJob job, int levelCount) {
         return getValue(job, OPEN_NODES_PREFIX + levelCount, OpenNodes.class, OPEN_NODES_CODEC.decoder());
-    }
-
-    public ShardMap getShardMap(BuildJob job) {
-        return getValue(job, SHARD_MAP_NAME, ShardMap.class, SHARD_MAP_CODEC.decoder());
     }
 
     /** Replies with the size of a value and one piece of it. */

@@ -1,0 +1,69 @@
+package org.gngtree.cluster.build.shuffle;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.shuffle.NodeStatistics;
+import org.gngtree.core.tree.NodeOrder;
+
+/** What the pass has found in some or all partitions. Immutable. */
+public final class RowAssignment {
+    static final RowAssignment EMPTY = new RowAssignment(NodeStatistics.EMPTY, InputChecksum.EMPTY, new TreeMap<>());
+
+    private static final Codec<Message> MESSAGE_CODEC = Codec.createCbor(Message.class);
+
+    static final Codec<RowAssignment> CODEC = new Codec<>(
+            value -> MESSAGE_CODEC
+                    .encoder()
+                    .apply(new Message(value.statistics.toBytes(), value.checksum, value.workers)),
+            bytes -> {
+                Message message = MESSAGE_CODEC.decoder().apply(bytes);
+                return new RowAssignment(
+                        NodeStatistics.fromBytes(message.statistics), message.checksum, message.workers);
+            });
+
+    private final NodeStatistics statistics;
+    private final InputChecksum checksum;
+    private final SortedMap<String, WorkerSummary> workers;
+
+    RowAssignment(NodeStatistics statistics, InputChecksum checksum, SortedMap<String, WorkerSummary> workers) {
+        this.statistics = statistics;
+        this.checksum = checksum;
+        this.workers = workers;
+    }
+
+    public NodeStatistics getStatistics() {
+        return statistics;
+    }
+
+    public InputChecksum getChecksum() {
+        return checksum;
+    }
+
+    SortedMap<String, WorkerSummary> getWorkers() {
+        return workers;
+    }
+
+    /** Returns the partitions of the workers that have no row of {@code treeNodeIds}, which a pull need not call. */
+    public BitSet findEmptyPartitions(NodeOrder order, int[] treeNodeIds) {
+        int[] rangeIndexes = Arrays.stream(treeNodeIds)
+                .map(treeNodeId -> WorkerSummary.getRangeIndex(order, treeNodeId))
+                .toArray();
+        BitSet partitions = new BitSet();
+        workers.values().stream()
+                .filter(worker -> Arrays.stream(rangeIndexes).noneMatch(worker::isOccupied))
+                .forEach(worker -> worker.partitions().forEach(partitions::set));
+        return partitions;
+    }
+
+    RowAssignment merge(RowAssignment other) {
+        SortedMap<String, WorkerSummary> merged = new TreeMap<>(workers);
+        other.workers.forEach((name, summary) -> merged.merge(name, summary, WorkerSummary::merge));
+        return new RowAssignment(statistics.merge(other.statistics), checksum.addChecksum(other.checksum), merged);
+    }
+
+    private record Message(byte[] statistics, InputChecksum checksum, SortedMap<String, WorkerSummary> workers) {}
+}

@@ -1,0 +1,160 @@
+package org.gngtree.cluster.build.shuffle;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.build.workspace.TaskSlots;
+import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shuffle.InPlaceRows;
+import org.gngtree.core.shuffle.RunSorter;
+import org.gngtree.core.shuffle.SortedRun;
+import org.gngtree.core.tree.Level;
+import org.gngtree.core.tree.NodeOrder;
+
+/** Creates the {@link StoredRun}s of one upper tree on this worker, and owns their memory and scratch files. Thread-safe. */
+final class RunWriter implements AutoCloseable {
+    /** A pull reads whole segments, and pieces of a reply end between them. */
+    private static final int MAX_SEGMENT_ROW_COUNT = 4096;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final Workspace workspace;
+    private final List<Level> levels;
+    private final NodeOrder order;
+    private final RowBlockPool blockPool;
+    private final MemoryBudget.Reservation heapReservation;
+
+    /** This and the following fields are guarded by this writer. */
+    private final List<SegmentFile> files = new ArrayList<>();
+
+    private long heapBytes;
+    private boolean isClosed;
+
+    RunWriter(NodeContext node, BlobStore store, Workspace workspace, List<Level> levels, NodeOrder order) {
+        this.node = node;
+        this.store = store;
+        this.workspace = workspace;
+        this.levels = levels;
+        this.order = order;
+        blockPool = new RowBlockPool(workspace.getInput().dimension());
+        heapReservation = node.memory().openReservation(MemoryPool.BUILD_CACHE);
+    }
+
+    /** Reads each of {@code partitions} once, as soon as a sort slot is free. */
+    StoredRun writeRun(BuildJob job, List<Integer> partitions) {
+        int rowCount = Math.toIntExact(workspace.getSources(job).countMaxRows(partitions));
+        long slotBytes =
+                BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension())
+                        + workspace.getInput().columns().estimateMemoryBytes(rowCount);
+        return TaskSlots.runInSlot(node, MemoryPool.SORTS, slotBytes, () -> {
+            RowBlock buffer = blockPool.acquireBlock(rowCount);
+            StoredRun run = sortPartitions(job, partitions, buffer);
+            blockPool.releaseBlock(buffer);
+            return run;
+        });
+    }
+
+    private StoredRun sortPartitions(BuildJob job, List<Integer> partitions, RowBlock buffer) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        RunSorter sorter = new RunSorter(levels, order, buffer);
+        SequencedMap<Integer, StoredRun.Member> members = new LinkedHashMap<>();
+        List<byte[]> statistics = new ArrayList<>();
+        for (int index : partitions) {
+            InPlaceRows.Builder inPlaceRows = workspace.getSources(job).isClustered(index)
+                    ? new InPlaceRows.Builder(order.getTreeNodeCount())
+                    : null;
+            InputChecksum checksum = workspace
+                    .openPartition(job, index)
+                    .streamRows(
+                            inPlaceRows == null ? sorter.getPreferredRowCount() : 0,
+                            block -> sorter.addRows(block, inPlaceRows));
+            members.put(
+                    index,
+                    new StoredRun.Member(
+                            checksum, statistics.size(), inPlaceRows == null ? null : inPlaceRows.build()));
+            statistics.add(sorter.finishPartition().toBytes());
+        }
+        long readNanos = node.scheduler().getNanoTime() - startNanoTime;
+        int maxSegmentRowCount =
+                Math.clamp(node.settings().transferBytes() / estimateBytes(1), 1, MAX_SEGMENT_ROW_COUNT);
+        SortedRun rows =
+                node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> sorter.sortRows(maxSegmentRowCount));
+        long byteCount = estimateBytes(buffer.getRowCount())
+                + statistics.stream().mapToLong(bytes -> bytes.length).sum();
+        boolean isClustered = partitions.stream().anyMatch(workspace.getSources(job)::isClustered);
+        SegmentFile.Index segments = storeSegments(
+                tryReserveHeap(byteCount, isClustered)
+                        ? new ScratchSpace.OnHeap(node.scheduler(), byteCount)
+                        : new ScratchSpace.OnDisk(node.scheduler(), store, byteCount),
+                rows,
+                statistics);
+        return new StoredRun(node.scheduler().getRandomLong(), members, rows.getIndex(), segments, readNanos);
+    }
+
+    private SegmentFile.Index storeSegments(ScratchSpace space, SortedRun rows, List<byte[]> statistics) {
+        SegmentFile file = new SegmentFile(space);
+        try {
+            SegmentFile.Index segments = file.appendSegments(
+                    Scheduler.WorkClass.BACKGROUND,
+                    statistics.size() + rows.getSegmentCount(),
+                    index -> index < statistics.size()
+                            ? ByteBuffer.wrap(statistics.get(index))
+                            : rows.encodeSegment(index - statistics.size()));
+            addFile(file);
+            return segments;
+        } catch (RuntimeException error) {
+            file.close();
+            throw error;
+        }
+    }
+
+    /** One core is slower than its disk, and needs its heap for shards, so it keeps only the few rows that leave a row file there. */
+    private synchronized boolean tryReserveHeap(long byteCount, boolean isClustered) {
+        double fraction = node.scheduler().getCoreCount() > 1
+                ? MemoryPool.RESIDENT_ROW_FRACTION
+                : isClustered ? MemoryPool.SUBTREE_FRACTION : 0;
+        boolean fits = !isClosed
+                && heapBytes + byteCount <= node.memory().getFractionBytes(fraction)
+                && heapReservation.tryResize(heapBytes + byteCount);
+        heapBytes += fits ? byteCount : 0;
+        return fits;
+    }
+
+    /** A sort outlives the request that started it, and so can outlive the workspace. */
+    private synchronized void addFile(SegmentFile file) {
+        if (isClosed) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " has discarded the sorted rows");
+        }
+        files.add(file);
+    }
+
+    private long estimateBytes(long rowCount) {
+        return workspace.getInput().estimateShuffleBytes(rowCount);
+    }
+
+    @Override
+    public void close() {
+        List<SegmentFile> closedFiles;
+        synchronized (this) {
+            isClosed = true;
+            heapReservation.close();
+            closedFiles = List.copyOf(files);
+            files.clear();
+        }
+        closedFiles.forEach(file -> Tasks.tryAction("Deleting a scratch file", file::close));
+    }
+}

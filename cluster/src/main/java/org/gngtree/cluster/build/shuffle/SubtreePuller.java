@@ -1,0 +1,119 @@
+package org.gngtree.cluster.build.shuffle;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.core.shuffle.RowSegments;
+import org.jspecify.annotations.Nullable;
+
+/** A builder's side of a pull: it calls each worker that has rows of its subtrees, and fails over between chunk replicas. Thread-safe. */
+final class SubtreePuller {
+    /** Hedging a pull makes the other replicas sort whole partitions, which delays every other pull from them. */
+    private static final HedgePolicy HEDGE_POLICY = new HedgePolicy(Duration.ofSeconds(8), 8, Duration.ofMinutes(2));
+
+    /** No pull is hedged for this long after a source was seen sorting, or one failover would cause the next. */
+    private static final Duration SORTING_WINDOW = Duration.ofSeconds(12);
+
+    /** A pull keeps about this many transfers in flight. More only lengthen the queues in which queries wait; see journal/rebuild-under-load.md. */
+    private static final int TRANSFERS_IN_FLIGHT = 4;
+
+    /** However large the replies, a pull has one call more than the worker has cores, up to this many. */
+    private static final int MAX_LARGE_CALL_COUNT = 6;
+
+    private static final int MAX_CALL_COUNT = 128;
+
+    private final NodeContext node;
+    private final SubtreeSource localSource;
+
+    SubtreePuller(NodeContext node, SubtreeSource localSource) {
+        this.node = node;
+        this.localSource = localSource;
+    }
+
+    /** Adds each row that {@code request} names to {@code collector} once. */
+    void pullRows(Workspace workspace, SubtreeRequest request, RowSegments.Collector collector) {
+        try (SubtreeSink sink = new SubtreeSink(node.scheduler(), request.partitions(), collector)) {
+            new Scatter<Integer, Boolean>(
+                            node.scheduler(),
+                            HEDGE_POLICY,
+                            workspace.getOwners().loadReplicaOrder(request.job()),
+                            workspace.getOwners().guardCall(request.job(), (worker, partitions) -> {
+                                pullPartitions(workspace, request, worker, partitions, sink);
+                                return true;
+                            }))
+                    .limitConcurrency(computeCallLimit(workspace))
+                    .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
+                    .monitorStragglersWith(node.catalogClient().getSpeeds())
+                    .streamReplies(request.partitions(), _ -> {});
+        }
+    }
+
+    private int computeCallLimit(Workspace workspace) {
+        long replyBytes = Math.ceilDiv(
+                workspace.getInput().getShardBytes(),
+                node.getCatalog().members().size());
+        long callCount = (long) TRANSFERS_IN_FLIGHT * node.settings().transferBytes() / replyBytes;
+        int minCallCount = Math.min(node.scheduler().getCoreCount() + 1, MAX_LARGE_CALL_COUNT);
+        return Math.clamp(callCount, minCallCount, MAX_CALL_COUNT);
+    }
+
+    /** Calls {@code worker} until all {@code partitions} have been received from it or from another one. */
+    private void pullPartitions(
+            Workspace workspace, SubtreeRequest pull, String worker, List<Integer> partitions, SubtreeSink sink) {
+
+        SubtreeReply.Cursor cursor = null;
+        for (List<Integer> missing = sink.listUnfinishedPartitions(partitions);
+                !missing.isEmpty();
+                missing = sink.listUnfinishedPartitions(partitions)) {
+            SubtreeRequest request =
+                    new SubtreeRequest(pull.job(), pull.levelCount(), missing, pull.treeNodeIds(), cursor);
+            SubtreeReply reply = worker.equals(node.getName())
+                    ? localSource.serveLocally(workspace, request, sink)
+                    : callSource(worker, request, sink);
+            sink.finishPartitions(reply.finishedPartitions());
+            if (reply.equals(SubtreeReply.SORTING)) {
+                handleSortingSource(workspace, worker, request);
+            } else {
+                cursor = reply.cursor();
+            }
+        }
+    }
+
+    private SubtreeReply callSource(String worker, SubtreeRequest request, SubtreeSink sink) {
+        ByteBuffer message = node.peers().callNode(worker, SubtreeRequest.METHOD, request);
+        SubtreeReply reply = SubtreeReply.readFrom(message);
+        sink.startPartitions(reply.startedPartitions());
+        sink.addSegments(message);
+        return reply;
+    }
+
+    private void handleSortingSource(Workspace workspace, String worker, SubtreeRequest request) {
+        if (node.catalogClient().isSlow(worker)
+                && request.partitions().stream()
+                        .map(workspace.getOwners().loadReplicaOrder(request.job()))
+                        .noneMatch(replicas -> replicas.indexOf(worker) == 0)) {
+            throw new ApiException(ErrorCode.OVERLOADED, worker + " is slow, and has not sorted its partitions");
+        }
+        getSortingSources(workspace).lastNanoTime = node.scheduler().getNanoTime();
+    }
+
+    private boolean hasSeenSortingSource(Workspace workspace) {
+        Long nanoTime = getSortingSources(workspace).lastNanoTime;
+        return nanoTime != null && !node.tasks().hasElapsed(nanoTime, SORTING_WINDOW);
+    }
+
+    private static SortingSources getSortingSources(Workspace workspace) {
+        return workspace.getStageState(SortingSources.class, SortingSources::new);
+    }
+
+    /** When a source last replied that it is still sorting. */
+    private static final class SortingSources implements Workspace.StageState {
+        private volatile @Nullable Long lastNanoTime;
+    }
+}

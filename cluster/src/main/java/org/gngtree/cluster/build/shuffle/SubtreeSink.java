@@ -1,0 +1,94 @@
+package org.gngtree.cluster.build.shuffle;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shuffle.RowSegments;
+
+/**
+ * Collects the rows of one pull exactly once, although a call and its substitutes may race for a partition, or fail within it. As long as
+ * no partition starts twice, no row can repeat. Afterwards, each row's id is checked. Thread-safe.
+ */
+final class SubtreeSink implements AutoCloseable {
+    private final Scheduler scheduler;
+    private final RowSegments.Collector collector;
+
+    /** Keeps the calls that wait for the collector off the disk threads. */
+    private final Semaphore permit = new Semaphore(1, /* fair= */ true);
+
+    /** Both sets are guarded by this sink, so that no virtual thread waits for the collector's lock. */
+    private final BitSet unstartedPartitions = new BitSet();
+
+    private final BitSet unfinishedPartitions = new BitSet();
+    private volatile boolean mayRepeatRows;
+
+    /** Guarded by {@link #collector}. */
+    private boolean isClosed;
+
+    SubtreeSink(Scheduler scheduler, List<Integer> partitions, RowSegments.Collector collector) {
+        this.scheduler = scheduler;
+        this.collector = collector;
+        partitions.forEach(unstartedPartitions::set);
+        unfinishedPartitions.or(unstartedPartitions);
+    }
+
+    synchronized List<Integer> listUnfinishedPartitions(List<Integer> partitions) {
+        return partitions.stream().filter(unfinishedPartitions::get).toList();
+    }
+
+    /** Announces rows of {@code partitions}. One that is not part of this pull may have been replaced by others with the same rows. */
+    synchronized void startPartitions(List<Integer> partitions) {
+        if (!partitions.stream().allMatch(unstartedPartitions::get)) {
+            mayRepeatRows = true;
+        }
+        partitions.forEach(unstartedPartitions::clear);
+    }
+
+    /** Records that all rows of {@code partitions} have been added. */
+    synchronized void finishPartitions(List<Integer> partitions) {
+        partitions.forEach(unfinishedPartitions::clear);
+    }
+
+    /** On a virtual thread, the decoding would delay the queries that share its carrier. */
+    void addSegments(ByteBuffer segments) {
+        if (segments.hasRemaining()) {
+            Tasks.runWithPermit(
+                    permit,
+                    () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+                        useCollector(() -> collector.addSegments(segments));
+                        return true;
+                    }));
+        }
+    }
+
+    /** See {@link RowSegments.Collector#addRows}. Call it from a unit of work. */
+    void addRows(RowBlock rows, int[] treeNodeIds, int offset) {
+        useCollector(() -> collector.addRows(rows, treeNodeIds, offset));
+    }
+
+    private void useCollector(Runnable action) {
+        synchronized (collector) {
+            if (mayRepeatRows && !isClosed) {
+                collector.startDroppingDuplicates();
+            }
+            if (!isClosed) {
+                action.run();
+            }
+        }
+    }
+
+    /** Makes the calls that are still running discard their rows and end. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            unfinishedPartitions.clear();
+        }
+        synchronized (collector) {
+            isClosed = true;
+        }
+    }
+}

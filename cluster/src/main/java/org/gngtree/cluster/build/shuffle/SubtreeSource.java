@@ -1,0 +1,188 @@
+package org.gngtree.cluster.build.shuffle;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.build.workspace.Workspaces;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.data.Buffers;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shuffle.InPlaceRows;
+import org.gngtree.core.shuffle.RowSegments;
+import org.gngtree.core.tree.NodeOrder;
+
+/** A worker's side of a pull: it serves the rows of some subtrees from its runs and row files. Thread-safe. */
+final class SubtreeSource {
+    private static final Duration MAX_SORT_WAIT = Duration.ofSeconds(5);
+
+    private final NodeContext node;
+    private final RunStores stores;
+
+    SubtreeSource(NodeContext node, Workspaces workspaces, RunStores stores) {
+        this.node = node;
+        this.stores = stores;
+        workspaces.registerHandler(SubtreeRequest.METHOD, this::createReply);
+    }
+
+    /** Serves a builder on this worker, which takes the rows of row files as they are read, without their encoding. */
+    SubtreeReply serveLocally(Workspace workspace, SubtreeRequest request, SubtreeSink sink) {
+        RunStore store = stores.getStore(workspace, request.job(), request.levelCount());
+        Page page = planPage(workspace, store, request, Integer.MAX_VALUE);
+        sink.startPartitions(page.header.startedPartitions());
+        for (Piece piece : page.pieces) {
+            switch (piece) {
+                case Segments segments ->
+                    sink.addSegments(readSegments(store, List.of(segments), Buffers.allocate(segments.byteCount))
+                            .flip());
+                case FileRows rows -> readRows(workspace, request.job(), rows, sink::addRows);
+            }
+        }
+        return page.header;
+    }
+
+    private ByteBuffer createReply(Workspace workspace, SubtreeRequest request) {
+        RunStore store = stores.getStore(workspace, request.job(), request.levelCount());
+        Page page = planPage(workspace, store, request, node.settings().transferBytes());
+        return node.rpc().produceBulkReply(() -> {
+            RowSegments.Encoder encoder =
+                    new RowSegments.Encoder(workspace.getInput().dimension());
+            List<Segments> copies = new ArrayList<>();
+            for (Piece piece : page.pieces) {
+                switch (piece) {
+                    case Segments segments -> copies.add(segments);
+                    case FileRows rows -> {
+                        encoder.reserveRows(rows.selection.rowIndexes().length);
+                        readRows(workspace, request.job(), rows, (block, treeNodeIds, offset) -> {
+                            for (int row = 0; row < block.getRowCount(); row++) {
+                                encoder.addRow(block, row, treeNodeIds[offset + row]);
+                            }
+                        });
+                    }
+                }
+            }
+            ByteBuffer encodedRows = encoder.finishSegment();
+            int size = encodedRows.remaining()
+                    + copies.stream().mapToInt(Segments::byteCount).sum();
+            return readSegments(store, copies, page.header.allocateMessage(size).put(encodedRows));
+        });
+    }
+
+    /** Selects the pieces of the first partitions, up to the one that exceeds {@code maxBytes}. */
+    private Page planPage(Workspace workspace, RunStore store, SubtreeRequest request, int maxBytes) {
+        List<CompletableFuture<StoredRun>> futures = request.partitions().stream()
+                .map(index -> store.startPartition(request.job(), index))
+                .toList();
+        // Serving the runs that are ready would take the processor from the sort, for which every builder waits.
+        if (!node.tasks()
+                .awaitDone(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)), MAX_SORT_WAIT)) {
+            return new Page(SubtreeReply.SORTING, List.of());
+        }
+        Map<Long, StoredRun> runs = new LinkedHashMap<>();
+        futures.stream().map(Tasks::joinUnwrapped).forEach(run -> runs.put(run.id(), run));
+        Set<Integer> requested = new HashSet<>(request.partitions());
+        List<Integer> started = new ArrayList<>();
+        List<Integer> finished = new ArrayList<>();
+        List<Piece> selected = new ArrayList<>();
+        SubtreeReply.Cursor cursor = request.cursor();
+        long byteCount = 0;
+        for (StoredRun run : runs.values()) {
+            if (byteCount >= maxBytes) {
+                break;
+            }
+            int firstIndex = cursor != null && cursor.runId() == run.id() ? cursor.pieceIndex() : 0;
+            if (firstIndex == 0) {
+                started.addAll(run.members().keySet());
+            }
+            List<Piece> pieces = listPieces(workspace, store.getOrder(), run, request.treeNodeIds(), maxBytes);
+            for (int index = firstIndex; index < pieces.size(); index++) {
+                if (byteCount >= maxBytes) {
+                    return new Page(
+                            new SubtreeReply(started, finished, new SubtreeReply.Cursor(run.id(), index)), selected);
+                }
+                if (!(pieces.get(index) instanceof FileRows rows) || requested.contains(rows.partitionIndex)) {
+                    selected.add(pieces.get(index));
+                    byteCount += pieces.get(index).byteCount();
+                }
+            }
+            run.members().keySet().stream().filter(requested::contains).forEach(finished::add);
+        }
+        return new Page(new SubtreeReply(started, finished, null), selected);
+    }
+
+    /** The list does not depend on the requested partitions, so that a cursor stays valid when other workers have delivered some. */
+    private List<Piece> listPieces(
+            Workspace workspace, NodeOrder order, StoredRun run, int[] treeNodeIds, int maxBytes) {
+        List<Piece> pieces = new ArrayList<>();
+        int[] ranks = order.listRanks(treeNodeIds, treeNodeIds.length);
+        Arrays.sort(ranks);
+        List<SegmentFile.Location> locations = run.locateRows(ranks);
+        for (int start = 0, end = 0; start < locations.size(); start = end) {
+            int byteCount = 0;
+            while (end < locations.size() && byteCount < node.settings().transferBytes()) {
+                byteCount += locations.get(end++).length();
+            }
+            pieces.add(new Segments(run, locations.subList(start, end), byteCount));
+        }
+        int rowBytes = (int) workspace.getInput().estimateShuffleBytes(1);
+        int maxRowCount = Math.ceilDiv(maxBytes, rowBytes);
+        run.members().forEach((partitionIndex, member) -> {
+            if (member.inPlaceRows() != null) {
+                InPlaceRows.Selection rows = member.inPlaceRows().selectRows(treeNodeIds);
+                for (int start = 0; start < rows.rowIndexes().length; start += maxRowCount) {
+                    int end = Math.min(rows.rowIndexes().length, start + maxRowCount);
+                    pieces.add(new FileRows(partitionIndex, rows.sliceRows(start, end), (end - start) * rowBytes));
+                }
+            }
+        });
+        return pieces;
+    }
+
+    /** Appends {@code pieces} to {@code destination}, and returns it. */
+    private ByteBuffer readSegments(RunStore store, List<Segments> pieces, ByteBuffer destination) {
+        return node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+            for (Segments piece : pieces) {
+                store.readSegments(piece.run, piece.locations, destination);
+            }
+            return destination;
+        });
+    }
+
+    private static void readRows(Workspace workspace, BuildJob job, FileRows rows, RowVisitor visitor) {
+        AtomicInteger offset = new AtomicInteger();
+        workspace
+                .openPartition(job, rows.partitionIndex)
+                .readRows(
+                        rows.selection.rowIndexes(),
+                        block -> visitor.visitRows(
+                                block, rows.selection.treeNodeIds(), offset.getAndAdd(block.getRowCount())));
+    }
+
+    /** Receives a block whose row i belongs to {@code treeNodeIds[offset + i]}. */
+    @FunctionalInterface
+    private interface RowVisitor {
+        void visitRows(RowBlock block, int[] treeNodeIds, int offset);
+    }
+
+    private record Page(SubtreeReply header, List<Piece> pieces) {}
+
+    /** Rows of one run that are read together. */
+    private sealed interface Piece {
+        int byteCount();
+    }
+
+    private record Segments(StoredRun run, List<SegmentFile.Location> locations, int byteCount) implements Piece {}
+
+    private record FileRows(int partitionIndex, InPlaceRows.Selection selection, int byteCount) implements Piece {}
+}

@@ -1,0 +1,72 @@
+package org.gngtree.cluster.build.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.gngtree.cluster.system.SystemScheduler;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shuffle.RowSegments;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Partition i has the rows with the ids from 10 i to 10 i + 9. */
+class SubtreeSinkTest {
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final RowBlock collected = new RowBlock(1, 20);
+    private final SubtreeSink sink =
+            new SubtreeSink(scheduler, List.of(0, 1), new RowSegments.Collector(new int[1], List.of(collected)));
+
+    @AfterEach
+    void closeScheduler() {
+        scheduler.close();
+    }
+
+    @Test
+    void substituteCompletesAPartitionThatItsSourceHasStarted() {
+        sink.startPartitions(List.of(0, 1));
+        sink.addSegments(encodeRows(5, 15));
+        sink.startPartitions(List.of(0));
+        sink.addSegments(encodeRows(0, 10));
+        sink.finishPartitions(List.of(0));
+        assertThat(sink.listUnfinishedPartitions(List.of(0, 1))).containsExactly(1);
+        sink.addSegments(encodeRows(0, 5));
+        sink.addRows(RowBlock.wrap(1, 15, new float[5]), new int[5], 0);
+
+        assertThat(listIds()).containsExactlyInAnyOrder(LongStream.range(0, 20).toArray());
+    }
+
+    @Test
+    void runWithAReplacedPartitionRepeatsNoRowOfItsReplacement() {
+        sink.startPartitions(List.of(1));
+        sink.addSegments(encodeRows(10, 20));
+        sink.startPartitions(List.of(0, 7));
+        sink.addSegments(encodeRows(0, 20));
+
+        assertThat(listIds()).containsExactlyInAnyOrder(LongStream.range(0, 20).toArray());
+    }
+
+    @Test
+    void lateCallChangesNothing() {
+        sink.close();
+        sink.startPartitions(List.of(0));
+        sink.addSegments(encodeRows(0, 10));
+
+        assertThat(listIds()).isEmpty();
+        assertThat(sink.listUnfinishedPartitions(List.of(0, 1))).isEmpty();
+    }
+
+    private long[] listIds() {
+        return Arrays.copyOf(collected.getIds(), collected.getRowCount());
+    }
+
+    private static ByteBuffer encodeRows(int firstId, int endId) {
+        RowBlock rows = RowBlock.wrap(1, firstId, new float[endId - firstId]);
+        RowSegments.Encoder encoder = new RowSegments.Encoder(1);
+        IntStream.range(0, rows.getRowCount()).forEach(row -> encoder.addRow(rows, row, 0));
+        return encoder.finishSegment();
+    }
+}
