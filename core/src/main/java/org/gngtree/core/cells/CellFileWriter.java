@@ -132,13 +132,14 @@ public final class CellFileWriter {
         }
         IndexSegment segment = subtree.getSegment(span);
         CodeSegment codes = segment.getCodes();
-        SegmentDecoder decoder = codes == null ? null : new SegmentDecoder(codes);
-        for (int row = span.firstRow(); row < span.endRow(); row++) {
-            if (decoder != null && segment.countCodes(row, row + 1) > 0) {
-                addRow(decoder.decodeNextRow(), decoder.getError());
-            } else {
-                // The index holds the values of this row, so no search reads its cells.
-                addRow(span.nodes().getFirst().box().lower(), Double.POSITIVE_INFINITY);
+        try (SegmentDecoder decoder = codes == null ? null : new SegmentDecoder(codes)) {
+            for (int row = span.firstRow(); row < span.endRow(); row++) {
+                if (decoder != null && segment.countCodes(row, row + 1) > 0) {
+                    addRow(decoder.decodeNextRow(), decoder.getError());
+                } else {
+                    // The index holds the values of this row, so no search reads its cells.
+                    addRow(span.nodes().getFirst().box().lower(), Double.POSITIVE_INFINITY);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.gngtree.core.codes;
 
+import java.lang.foreign.MemorySegment;
 import org.gngtree.core.kernel.Kernels;
 
 /**
@@ -13,6 +14,7 @@ interface BlockKernels {
     float ROUNDING_BIAS = 0x1.8p23f;
 
     int OUTPUT_COUNT = 4;
+    int PROJECTED_ROW_COUNT = 8;
     /** The number of int32 words in a column of codes. */
     int WORD_COUNT = CodeSegment.BLOCK_ROW_COUNT / Integer.BYTES;
 
@@ -39,6 +41,9 @@ interface BlockKernels {
     /** Computes {@link #OUTPUT_COUNT} rotated columns from {@code firstOutput}, by fused multiply-add in axis order. */
     void rotateColumns(float[] weights, float[] columns, int firstAxis, int endAxis, int firstOutput, float[] rotated);
 
+    /** Stores, from {@code points[offset]} on, the 16 coordinates of stage 0 of each of the {@link #PROJECTED_ROW_COUNT} row-major {@code rows}. */
+    void projectRows(CodeBasis basis, float[] rows, float[] points, int offset);
+
     /** Stores one column's cells plus {@link #ROUNDING_BIAS}, and adds the squared distances from their centres to {@code squaredErrors}. */
     void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors);
 
@@ -46,7 +51,7 @@ interface BlockKernels {
     void encodeColumn(float[] cells, byte[] codes, int offset);
 
     /** Stores the centres of the cells of one column of {@code codes}, whose high 2 bits are ignored, in {@code rotated}. */
-    void decodeColumn(CodeGrid grid, int axis, byte[] codes, int offset, float[] rotated);
+    void decodeColumn(CodeGrid grid, int axis, MemorySegment codes, int offset, float[] rotated);
 
     /** Returns the mask of the lanes whose coordinate on an input axis is outside the interval by more than their error. */
     long findOutsideLanes(CodeBasis basis, int axis, float[] rotated, float lower, float upper, float[] errors);

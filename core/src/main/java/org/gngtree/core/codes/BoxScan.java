@@ -16,7 +16,9 @@ final class BoxScan extends ProbeScan {
     /** Fewer rows are cheaper to test one by one. */
     private static final int MIN_BLOCK_TEST_ROW_COUNT = 2;
 
+    /** The normalized corners. */
     private final float[] lower;
+
     private final float[] upper;
     private final double radius;
     private final float maxDecodedNorm;
@@ -31,34 +33,20 @@ final class BoxScan extends ProbeScan {
     private final float[] rotatedRow;
     private final float[] restoredRow;
 
-    /** The corners are normalized. */
-    BoxScan(TileReader tile, CandidateSink sink, float[] lower, float[] upper) {
-        super(
-                tile,
-                sink,
-                tile.segment.basis.isPermutation
-                        ? TableFilter.createForBox(tile.segment, lower, upper)
-                        : TableFilter.createForBall(tile.segment, computeCentre(lower, upper)));
-        this.lower = lower;
-        this.upper = upper;
-        radius = tile.segment.basis.isPermutation
+    BoxScan(TileReader tile, CodeProbe probe, CandidateSink sink) {
+        super(tile, probe, sink);
+        lower = segment.normalization.normalizeVector(probe.lower);
+        upper = segment.normalization.normalizeVector(probe.upper);
+        radius = segment.basis.isPermutation
                 ? 0
                 : Math.sqrt(ReferenceDistance.computeSquaredDistance(lower, upper, 0)) / 2;
-        maxDecodedNorm = tile.segment.grid.computeMaxNorm();
+        maxDecodedNorm = segment.grid.computeMaxNorm();
         float maxCoordinate = maxDecodedNorm + addMargin(CodeSegment.MAX_FINITE_ERROR, maxDecodedNorm);
         boundedAxes = IntStream.range(0, lower.length)
                 .filter(axis -> lower[axis] >= -maxCoordinate || upper[axis] <= maxCoordinate)
                 .toArray();
         rotatedRow = new float[lower.length];
         restoredRow = new float[CodeBasis.padDimension(lower.length)];
-    }
-
-    private static float[] computeCentre(float[] lower, float[] upper) {
-        float[] centre = new float[lower.length];
-        for (int axis = 0; axis < centre.length; axis++) {
-            centre[axis] = (lower[axis] + upper[axis]) / 2;
-        }
-        return centre;
     }
 
     @Override
@@ -75,7 +63,7 @@ final class BoxScan extends ProbeScan {
         }
         for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
             int row = Long.numberOfTrailingZeros(remaining);
-            errors[BlockKernels.getLane(row)] = addMargin(tile.segment.getError(firstRow + row), maxDecodedNorm);
+            errors[BlockKernels.getLane(row)] = addMargin(segment.getError(firstRow + row), maxDecodedNorm);
         }
         float[] block = tile.decodeBlock(blockInTile);
         long survivors = testSelectiveAxes(block, rows);
@@ -119,8 +107,8 @@ final class BoxScan extends ProbeScan {
     }
 
     private long findOutsideRows(float[] block, int axis) {
-        return BlockKernels.getRowMask(BlockKernels.SELECTED.findOutsideLanes(
-                tile.segment.basis, axis, block, lower[axis], upper[axis], errors));
+        return BlockKernels.getRowMask(
+                BlockKernels.SELECTED.findOutsideLanes(segment.basis, axis, block, lower[axis], upper[axis], errors));
     }
 
     /** Restores one row, and returns its axis with the largest excess, or -1 if no axis is bounded. */
@@ -128,7 +116,7 @@ final class BoxScan extends ProbeScan {
         if (boundedAxes.length == 0) {
             return -1;
         }
-        tile.segment.basis.restoreLane(block, lane, rotatedRow, restoredRow);
+        segment.basis.restoreLane(block, lane, rotatedRow, restoredRow);
         int farthestAxis = -1;
         float maxExcess = Float.NEGATIVE_INFINITY;
         for (int axis : boundedAxes) {

@@ -1,7 +1,5 @@
 package org.gngtree.core.codes;
 
-import java.util.BitSet;
-
 /** Receives the rows that {@link SegmentScanner} cannot exclude for one probe. */
 public interface CandidateSink {
     /** Returns the largest squared distance of interest. It may be infinite and may shrink. A box probe ignores it. */
@@ -13,8 +11,8 @@ public interface CandidateSink {
      */
     void offerRow(int rowInSegment, double lowerBound, double upperBound);
 
-    /** Returns the indexes of the blocks of {@link CodeSegment#BLOCK_ROW_COUNT} rows to scan. It is called once per scan. */
-    BitSet getBlocks();
+    /** Returns a bit for each block of the segment, which is set if the block is to be scanned. It is called once per scan, which overwrites the result. */
+    long[] getBlocks();
 
     /** Receives, for statistics, the number of rows that the boxes of their blocks did not exclude. */
     default void countScannedRows(int rowCount) {}

@@ -2,6 +2,8 @@ package org.gngtree.core.codes;
 
 import static org.gngtree.core.codes.CodeSegment.FULL_BLOCK_SIZE;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -12,6 +14,8 @@ final class CodePacking {
 
     private static final int PART_COUNT = 3;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final ValueLayout.OfLong WORDS = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private CodePacking() {}
 
@@ -26,17 +30,14 @@ final class CodePacking {
         }
     }
 
-    /** Stores the 16 columns of a block in {@code codes} from {@code codeOffset}. The block starts at {@code firstOffset} in the first of the three stages before {@code stage}, and at {@code offset} in the others. */
-    static void unpackBlock(byte[][] stages, int stage, int firstOffset, int offset, byte[] codes, int codeOffset) {
-        for (int index = offset; index < offset + FULL_BLOCK_SIZE; index += Long.BYTES) {
+    /** Stores the 16 columns of a packed block at {@code offset} of the buffer of a {@link TileReader}, from the three stages before it. */
+    static void unpackBlock(MemorySegment buffer, int offset) {
+        for (long index = offset; index < offset + FULL_BLOCK_SIZE; index += Long.BYTES) {
             long bits = 0;
             for (int part = 1; part <= PART_COUNT; part++) {
-                bits |= ((long) LONGS.get(
-                                        stages[stage - part], part == PART_COUNT ? index - offset + firstOffset : index)
-                                & HIGH_BITS)
-                        >>> (2 * part);
+                bits |= (buffer.get(WORDS, index - (long) part * TileReader.STAGE_SIZE) & HIGH_BITS) >>> (2 * part);
             }
-            LONGS.set(codes, index - offset + codeOffset, bits);
+            buffer.set(WORDS, index, bits);
         }
     }
 }

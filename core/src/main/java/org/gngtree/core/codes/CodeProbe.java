@@ -1,29 +1,44 @@
 package org.gngtree.core.codes;
 
-/** A query vector or box, for the segments of one basis. Immutable; the caller must not modify the arrays that it passed. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query vector or box. It keeps its tables while consecutive segments have the same codebook, so it is not thread-safe. The caller must not
+ * modify the arrays that it passed.
+ */
 public final class CodeProbe {
-    final CodeBasis basis;
     /** For a vector, both corners are that vector. */
     final float[] lower;
 
     final float[] upper;
     final boolean isBox;
+    private @Nullable TableFilter filter;
 
-    private CodeProbe(CodeBasis basis, float[] lower, float[] upper, boolean isBox) {
-        basis.checkDimension(lower.length);
-        basis.checkDimension(upper.length);
-        this.basis = basis;
+    private CodeProbe(float[] lower, float[] upper, boolean isBox) {
         this.lower = lower;
         this.upper = upper;
         this.isBox = isBox;
     }
 
-    public static CodeProbe createForVector(CodeBasis basis, float[] vector) {
-        return new CodeProbe(basis, vector, vector, false);
+    public static CodeProbe createForVector(float[] vector) {
+        return new CodeProbe(vector, vector, false);
     }
 
     /** Both corners are inclusive. */
-    public static CodeProbe createForBox(CodeBasis basis, float[] lower, float[] upper) {
-        return new CodeProbe(basis, lower, upper, true);
+    public static CodeProbe createForBox(float[] lower, float[] upper) {
+        return new CodeProbe(lower, upper, true);
+    }
+
+    /** Returns the filter for the codes of {@code codebook}, which invalidates the previous one. */
+    TableFilter selectCodebook(Codebook codebook) {
+        if (filter == null || !filter.codebook.equals(codebook)) {
+            codebook.basis.checkDimension(lower.length);
+            float[] normalized = codebook.normalization.normalizeVector(lower);
+            filter = isBox
+                    ? TableFilter.createForBox(
+                            codebook, normalized, codebook.normalization.normalizeVector(upper), filter)
+                    : TableFilter.createForBall(codebook, normalized, filter);
+        }
+        return filter;
     }
 }

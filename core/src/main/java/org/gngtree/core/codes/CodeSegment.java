@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.Checksums;
 
 /**
  * The codes of up to 32,768 consecutive rows: 6 bits per rotated axis, a byte per row that bounds its distance from its decoded
  * point, and a bounding box per block. At 64 dimensions that is 49.5 bytes per row. Thread-safe once encoded.
  *
- * <p>A block has 64 rows, a tile 16 blocks, and a stage 16 axes. A column holds one axis of one block, with a code in the low 6
+ * <p>A block has 64 rows, a run 16 blocks, and a stage 16 axes. A column holds one axis of one block, with a code in the low 6
  * bits of each byte. Every fourth stage is packed: it has no columns, and its codes occupy the high 2 bits of the three stages
  * before it, least significant bits first. The last block is filled with copies of the last row.
  */
@@ -22,8 +23,7 @@ public final class CodeSegment {
     public static final int BLOCK_ROW_COUNT = 64;
     public static final int MAX_BLOCK_COUNT = MAX_ROW_COUNT / BLOCK_ROW_COUNT;
 
-    static final int TILE_BLOCK_COUNT = 16;
-    static final int TILE_ROW_COUNT = TILE_BLOCK_COUNT * BLOCK_ROW_COUNT;
+    static final int RUN_BLOCK_COUNT = 16;
     static final int STAGE_AXIS_COUNT = 16;
     static final int GROUP_STAGE_COUNT = CodeBasis.GROUP_AXIS_COUNT / STAGE_AXIS_COUNT;
     static final int FULL_BLOCK_SIZE = STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
@@ -34,10 +34,17 @@ public final class CodeSegment {
 
     private static final int ERROR_BASE = Float.floatToRawIntBits(0x1p-13f) >> ERROR_SHIFT;
     private static final int INFINITE_ERROR = 255;
+    /** Replaces the grid of a segment that uses the codebook of its subtree. No grid starts with this value. */
+    private static final int SHARED_GRID = Integer.MIN_VALUE;
+
     private static final int HEADER_SIZE = 2 * Integer.BYTES;
     private static final int ARRAY_OVERHEAD_BYTES = 24;
 
     final Codebook codebook;
+
+    /** Whether {@link #codebook} is that of the subtree, or has only its basis. */
+    private final boolean isGridShared;
+
     final CodeBasis basis;
     final Normalization normalization;
     final CodeGrid grid;
@@ -53,7 +60,8 @@ public final class CodeSegment {
     /** The serialized part of an array. */
     private record Section(byte[] bytes, int offset, int size) {}
 
-    CodeSegment(Codebook codebook, int rowCount) {
+    CodeSegment(Codebook codebook, boolean isGridShared, int rowCount) {
+        this.isGridShared = isGridShared;
         this.codebook = codebook;
         basis = codebook.basis;
         normalization = codebook.normalization;
@@ -69,40 +77,51 @@ public final class CodeSegment {
         columnStore = new ColumnStore.OnHeap(columns, null);
     }
 
-    /** Encodes 1 to {@link #MAX_ROW_COUNT} rows. The result has the same bytes on every machine. */
+    /** Encodes 1 to {@link #MAX_ROW_COUNT} rows with a grid of their own. The result has the same bytes on every machine. */
     public static CodeSegment encodeRows(CodeBasis basis, RowBlock rows) {
         basis.checkDimension(rows.getDimension());
         checkRowCount(rows.getRowCount());
-        return SegmentEncoder.encodeRows(basis, rows);
+        SegmentEncoder encoder =
+                SegmentEncoder.startWithOwnGrid(basis, rows, RowGroups.createRange(0, rows.getRowCount()));
+        encoder.addRows(rows);
+        return encoder.getSegment();
     }
 
     /**
-     * Writes, little-endian: the int32 row count; the int32 exponent of the scale; the float32 centre, step and curvature of each
-     * axis; the error bytes; the boxes; and the columns by tile, stage, block and axis.
+     * Writes, little-endian: the int32 row count; {@link #SHARED_GRID} or the result of {@link Codebook#writeGrid}; the error bytes; the boxes; and the
+     * columns by run, stage, block and axis.
      */
     public byte[] toBytes() {
         ByteBuffer buffer = ByteBuffer.allocate(getSerializedSize()).order(ByteOrder.LITTLE_ENDIAN);
-        codebook.writeGrid(buffer.putInt(getRowCount()));
+        buffer.putInt(getRowCount());
+        if (isGridShared) {
+            buffer.putInt(SHARED_GRID);
+        } else {
+            codebook.writeGrid(buffer);
+        }
         listSections().forEach(section -> buffer.put(section.bytes(), section.offset(), section.size()));
         return buffer.array();
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code bytes} is not a serialized segment with the dimension of {@code basis} */
-    public static CodeSegment fromBytes(CodeBasis basis, byte[] bytes) {
+    /** Throws {@link IllegalArgumentException} if {@code bytes} is not a serialized segment with the dimension of its subtree's {@code codebook} */
+    public static CodeSegment fromBytes(Codebook codebook, byte[] bytes) {
         if (bytes.length < HEADER_SIZE) {
             throw new IllegalArgumentException("a code segment of " + bytes.length + " bytes has no header");
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int rowCount = buffer.getInt();
         checkRowCount(rowCount);
-        CodeSegment segment = new CodeSegment(Codebook.readGrid(basis, buffer), rowCount);
+        boolean isGridShared = buffer.getInt(Integer.BYTES) == SHARED_GRID;
+        CodeSegment segment = new CodeSegment(
+                isGridShared ? codebook : Codebook.readGrid(codebook.basis, buffer), isGridShared, rowCount);
         if (bytes.length != segment.getSerializedSize()) {
             throw new IllegalArgumentException("a code segment of " + rowCount + " rows must have "
                     + segment.getSerializedSize() + " bytes, got " + bytes.length);
         }
 
+        buffer.position(segment.getHeaderSize());
         segment.listSections().forEach(section -> buffer.get(section.bytes(), section.offset(), section.size()));
-        segment.columnStore = ColumnStore.OnHeap.createForScans(segment.getHeapColumns(), basis.dimension);
+        segment.columnStore = ColumnStore.OnHeap.createForScans(segment.getHeapColumns(), codebook.basis.dimension);
         return segment;
     }
 
@@ -110,12 +129,17 @@ public final class CodeSegment {
         return errors.length;
     }
 
+    /** Returns whether each row's code and error depend only on that row and {@code subtreeCodebook}. */
+    public boolean usesCodebook(Codebook subtreeCodebook) {
+        return isGridShared && codebook.getHash() == subtreeCodebook.getHash();
+    }
+
     public long getMemoryBytes() {
         long columnBytes = switch (columnStore) {
             case ColumnStore.OnHeap store -> store.getByteCount() + 2L * ARRAY_OVERHEAD_BYTES * stageCount;
             case ColumnStore.InFile store -> 2L * (Integer.BYTES * store.offsets().length + ARRAY_OVERHEAD_BYTES);
         };
-        return 3L * (Float.BYTES * grid.steps().length + ARRAY_OVERHEAD_BYTES)
+        return (isGridShared ? 0 : 3L * (Float.BYTES * grid.steps().length + ARRAY_OVERHEAD_BYTES))
                 + errors.length
                 + boxes.length
                 + columnBytes;
@@ -128,7 +152,7 @@ public final class CodeSegment {
      */
     public void pageOutColumns(CodeFile file, long position) {
         byte[][] columns = getHeapColumns();
-        int[] checksums = new int[getTileCount() * stageCount];
+        int[] checksums = new int[getRunCount() * stageCount];
         int[] offsets = new int[checksums.length + 1];
         for (int page = 0; page < checksums.length; page++) {
             Section section = getPage(columns, page / stageCount, page % stageCount);
@@ -176,17 +200,17 @@ public final class CodeSegment {
         errors[row] = (byte) Math.min(Math.max(code, 0), INFINITE_ERROR);
     }
 
-    int getBlockCount(int tile) {
-        return Math.min(TILE_BLOCK_COUNT, blockCount - tile * TILE_BLOCK_COUNT);
+    private int getBlockCount(int run) {
+        return Math.min(RUN_BLOCK_COUNT, blockCount - run * RUN_BLOCK_COUNT);
     }
 
-    private int getTileCount() {
-        return Math.ceilDiv(blockCount, TILE_BLOCK_COUNT);
+    private int getRunCount() {
+        return Math.ceilDiv(blockCount, RUN_BLOCK_COUNT);
     }
 
-    private Section getPage(byte[][] columns, int tile, int stage) {
+    private Section getPage(byte[][] columns, int run, int stage) {
         int blockSize = isPacked(stage) ? 0 : getBlockSize(stage);
-        return new Section(columns[stage], tile * TILE_BLOCK_COUNT * blockSize, getBlockCount(tile) * blockSize);
+        return new Section(columns[stage], run * RUN_BLOCK_COUNT * blockSize, getBlockCount(run) * blockSize);
     }
 
     private List<Section> listSections() {
@@ -194,18 +218,20 @@ public final class CodeSegment {
         List<Section> sections = new ArrayList<>();
         sections.add(new Section(errors, 0, errors.length));
         sections.add(new Section(boxes, 0, boxes.length - BLOCK_ROW_COUNT));
-        for (int tile = 0; tile < getTileCount(); tile++) {
+        for (int run = 0; run < getRunCount(); run++) {
             for (int stage = 0; stage < stageCount; stage++) {
-                sections.add(getPage(columns, tile, stage));
+                sections.add(getPage(columns, run, stage));
             }
         }
         return sections;
     }
 
+    private int getHeaderSize() {
+        return isGridShared ? HEADER_SIZE : Integer.BYTES + Codebook.getGridSize(basis.dimension);
+    }
+
     private int getSerializedSize() {
-        return HEADER_SIZE
-                + 3 * Float.BYTES * basis.dimension
-                + listSections().stream().mapToInt(Section::size).sum();
+        return getHeaderSize() + listSections().stream().mapToInt(Section::size).sum();
     }
 
     private static void checkRowCount(int rowCount) {

@@ -12,6 +12,8 @@ import org.gngtree.core.kernel.Hashes;
  */
 public final class Codebook {
     private static final int BITS_PER_CODE = 6;
+    private static final int MAX_SAMPLE_ROW_COUNT = 2048;
+    private static final double MAX_RELATIVE_ERROR = 0.03;
 
     final CodeBasis basis;
     final Normalization normalization;
@@ -28,9 +30,22 @@ public final class Codebook {
 
     /** Trains on at most 2,048 evenly spaced rows of {@code sample}, which must have one. */
     public static Codebook trainCodebook(RowBlock sample) {
-        return new SegmentEncoder(CodeBasis.trainBasis(sample), sample, RowGroups.createRange(0, sample.getRowCount()))
-                .getSegment()
-                .codebook;
+        return fitGrid(CodeBasis.trainBasis(sample), sample);
+    }
+
+    /** Like {@link #trainCodebook}, with a given basis. */
+    public static Codebook fitGrid(CodeBasis basis, RowBlock sample) {
+        return SegmentEncoder.fitCodebook(
+                basis,
+                sample,
+                Normalization.sampleInliers(
+                        sample, RowGroups.createRange(0, sample.getRowCount()), MAX_SAMPLE_ROW_COUNT));
+    }
+
+    /** Returns whether the errors of the rows of {@code sample} are at most about 1.5 times those of a codebook that is trained on them. */
+    public boolean fitsRows(RowBlock sample) {
+        return SegmentEncoder.measureRelativeError(this, sample, RowGroups.createRange(0, sample.getRowCount()))
+                <= MAX_RELATIVE_ERROR;
     }
 
     /** Returns a codebook with the identity as its normalization, for segments that use only its basis. */

@@ -98,7 +98,7 @@ record Normalization(float[] centre, double scale) {
         }
     }
 
-    private static int[] sampleEvenly(int[] rowIndexes, int maxRowCount) {
+    static int[] sampleEvenly(int[] rowIndexes, int maxRowCount) {
         int[] sampleRows = new int[Math.min(rowIndexes.length, maxRowCount)];
         Arrays.setAll(sampleRows, index -> rowIndexes[(int) ((long) index * rowIndexes.length / sampleRows.length)]);
         return sampleRows;

@@ -3,6 +3,8 @@ package org.gngtree.core.codes;
 import static org.gngtree.core.codes.CodeBasis.GROUP_AXIS_COUNT;
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /** The block kernels without the Vector API. */
@@ -34,6 +36,22 @@ final class ScalarBlockKernels implements BlockKernels {
     }
 
     @Override
+    public void projectRows(CodeBasis basis, float[] rows, float[] points, int offset) {
+        Arrays.fill(points, offset, offset + PROJECTED_ROW_COUNT * CodeSegment.STAGE_AXIS_COUNT, 0);
+        for (int row = 0; row < PROJECTED_ROW_COUNT; row++) {
+            for (int axis = 0; axis < basis.getGroupEnd(0); axis++) {
+                for (int output = 0; output < CodeSegment.STAGE_AXIS_COUNT; output++) {
+                    int index = offset + row * CodeSegment.STAGE_AXIS_COUNT + output;
+                    points[index] = Math.fma(
+                            basis.weights[axis * GROUP_AXIS_COUNT + output],
+                            rows[row * basis.dimension + axis],
+                            points[index]);
+                }
+            }
+        }
+    }
+
+    @Override
     public void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors) {
         for (int lane = 0; lane < BLOCK_ROW_COUNT; lane++) {
             float coordinate = rotated[axis * BLOCK_ROW_COUNT + lane];
@@ -53,10 +71,10 @@ final class ScalarBlockKernels implements BlockKernels {
     }
 
     @Override
-    public void decodeColumn(CodeGrid grid, int axis, byte[] codes, int offset, float[] rotated) {
+    public void decodeColumn(CodeGrid grid, int axis, MemorySegment codes, int offset, float[] rotated) {
         for (int row = 0; row < BLOCK_ROW_COUNT; row++) {
-            rotated[axis * BLOCK_ROW_COUNT + BlockKernels.getLane(row)] =
-                    grid.computeCoordinate(axis, CodeGrid.getCentrePosition(codes[offset + row]));
+            rotated[axis * BLOCK_ROW_COUNT + BlockKernels.getLane(row)] = grid.computeCoordinate(
+                    axis, CodeGrid.getCentrePosition(codes.get(ValueLayout.JAVA_BYTE, (long) offset + row)));
         }
     }
 

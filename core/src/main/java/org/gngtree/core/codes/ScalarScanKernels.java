@@ -5,6 +5,8 @@ import static org.gngtree.core.codes.CodeGrid.CELL_COUNT;
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /** The scan kernels without the Vector API. A slice is a block. */
@@ -43,23 +45,26 @@ final class ScalarScanKernels implements ScanKernels {
     }
 
     @Override
-    public void measureBoxes(
-            CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, BlockFilter filter) {
+    public long selectBoxes(CodeSegment segment, int firstBlock, TableFilter filter) {
+        long blocks = 0;
         for (int lane = 0; lane < Math.min(BLOCK_ROW_COUNT, segment.blockCount - firstBlock); lane++) {
-            int nearestSum = 0;
-            int centreSum = 0;
-            for (int axis = 0; axis < probeCells.length; axis++) {
+            int sum = 0;
+            for (int axis = 0; axis < filter.pointCells.length; axis++) {
                 int offset = 2 * axis * segment.blockCount + firstBlock + lane;
-                int lower = segment.boxes[offset];
-                int upper = segment.boxes[offset + segment.blockCount];
-                int nearestCell = Math.min(Math.max(probeCells[axis], lower), upper);
-                int centreEntry = getEntry(tables, axis, (int) CodeGrid.encodeCells((lower + upper) / 2));
-                nearestSum += getEntry(tables, axis, (int) CodeGrid.encodeCells(nearestCell));
-                centreSum += centreEntry;
+                int cell = Math.min(
+                        Math.max(filter.pointCells[axis], segment.boxes[offset]),
+                        segment.boxes[offset + segment.blockCount]);
+                sum += getEntry(filter.getFirstTables(), axis, (int) CodeGrid.encodeCells(cell));
             }
-            filter.nearestSums[lane] = (byte) Math.min(MAX_SUM, nearestSum);
-            filter.centreSums[lane] = (byte) Math.min(MAX_SUM, centreSum);
+            blocks |= (sum <= filter.getThreshold() ? 1L : 0L) << lane;
         }
+        return blocks;
+    }
+
+    @Override
+    public long selectCentres(CodeSegment segment, int firstBlock, TableFilter filter) {
+        // The result only selects the blocks that skip scanNibbles, which keeps all.
+        return -1;
     }
 
     @Override
@@ -80,25 +85,43 @@ final class ScalarScanKernels implements ScanKernels {
     }
 
     @Override
-    public long scanStage(
-            byte[] codes, int tileOffset, int blockSize, byte[] tables, int shift, long slices, byte[] sums) {
+    public long scanStage(MemorySegment buffer, int stage, byte[] tables, int bias, int shift, long slices) {
         long survivors = 0;
+        byte[] codes = new byte[CodeSegment.FULL_BLOCK_SIZE];
+        byte[] sums = new byte[BLOCK_ROW_COUNT];
         for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
             int block = Long.numberOfTrailingZeros(remaining);
-            for (long rows = selectSums(sums, block * BLOCK_ROW_COUNT, MAX_SUM - 1); rows != 0; rows &= rows - 1) {
-                int row = Long.numberOfTrailingZeros(rows);
-                int stageSum = 0;
-                for (int axis = 0; axis < STAGE_AXIS_COUNT; axis++) {
-                    stageSum += getEntry(
-                            tables, axis, codes[tileOffset + block * blockSize + axis * BLOCK_ROW_COUNT + row]);
-                }
-                int sum = Byte.toUnsignedInt(sums[block * BLOCK_ROW_COUNT + row])
-                        + (Math.min(MAX_SUM, stageSum) >> shift);
-                sums[block * BLOCK_ROW_COUNT + row] = (byte) Math.min(MAX_SUM, sum);
-                survivors |= sum < MAX_SUM ? 1L << block : 0;
-            }
+            long firstRow = (long) block * BLOCK_ROW_COUNT;
+            MemorySegment.copy(
+                    buffer, ValueLayout.JAVA_BYTE, TileReader.getOffset(stage, block), codes, 0, codes.length);
+            MemorySegment.copy(
+                    buffer,
+                    ValueLayout.JAVA_BYTE,
+                    (stage == 0 ? TileReader.ZEROS_OFFSET : TileReader.SUMS_OFFSET) + firstRow,
+                    sums,
+                    0,
+                    sums.length);
+            survivors |= addEntries(codes, tables, bias, shift, sums) ? 1L << block : 0;
+            MemorySegment.copy(sums, 0, buffer, ValueLayout.JAVA_BYTE, TileReader.SUMS_OFFSET + firstRow, sums.length);
         }
         return survivors;
+    }
+
+    /** Scans one block, and returns whether a sum is still below {@link #MAX_SUM}. */
+    private static boolean addEntries(byte[] codes, byte[] tables, int bias, int shift, byte[] sums) {
+        boolean hasSurvivor = false;
+        for (int row = 0; row < BLOCK_ROW_COUNT; row++) {
+            if (sums[row] != (byte) MAX_SUM) {
+                int stageSum = bias;
+                for (int axis = 0; axis < STAGE_AXIS_COUNT; axis++) {
+                    stageSum += getEntry(tables, axis, codes[axis * BLOCK_ROW_COUNT + row]);
+                }
+                int sum = Byte.toUnsignedInt(sums[row]) + (Math.min(MAX_SUM, stageSum) >> shift);
+                sums[row] = (byte) Math.min(MAX_SUM, sum);
+                hasSurvivor |= sum < MAX_SUM;
+            }
+        }
+        return hasSurvivor;
     }
 
     private static int getEntry(byte[] tables, int axis, int code) {
@@ -106,22 +129,30 @@ final class ScalarScanKernels implements ScanKernels {
     }
 
     @Override
-    public long selectSums(byte[] sums, int offset, int threshold) {
+    public long selectSums(MemorySegment buffer, int offset, int threshold) {
         long mask = 0;
         for (int lane = 0; lane < BLOCK_ROW_COUNT; lane++) {
-            mask |= (Byte.toUnsignedInt(sums[offset + lane]) <= threshold ? 1L : 0L) << lane;
+            mask |= (Byte.toUnsignedInt(buffer.get(ValueLayout.JAVA_BYTE, (long) offset + lane)) <= threshold ? 1L : 0L)
+                    << lane;
         }
         return mask;
     }
 
     @Override
-    public void joinBlock(NibblePlanes planes, int block, byte[] columns, int offset) {
-        planes.joinBlock(block, columns, offset);
+    public void copyBlock(byte[] columns, int columnOffset, MemorySegment buffer, int offset) {
+        MemorySegment.copy(columns, columnOffset, buffer, ValueLayout.JAVA_BYTE, offset, CodeSegment.FULL_BLOCK_SIZE);
     }
 
     @Override
-    public void unpackBlock(byte[][] stages, int stage, int firstOffset, int offset, byte[] codes, int codeOffset) {
-        CodePacking.unpackBlock(stages, stage, firstOffset, offset, codes, codeOffset);
+    public void joinBlock(NibblePlanes planes, int block, MemorySegment buffer, int offset) {
+        byte[] columns = new byte[CodeSegment.FULL_BLOCK_SIZE];
+        planes.joinBlock(block, columns, 0);
+        copyBlock(columns, 0, buffer, offset);
+    }
+
+    @Override
+    public void unpackBlock(MemorySegment buffer, int offset) {
+        CodePacking.unpackBlock(buffer, offset);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.gngtree.core.codes;
 
+import java.lang.foreign.MemorySegment;
 import org.gngtree.core.kernel.Kernels;
 
 /**
@@ -22,8 +23,11 @@ interface ScanKernels {
     /** Fills the table at {@code offset} with the squares of {@code scale} times the gap between an interval and each entry's cells, rounded down. */
     void fillTable(CodeGrid grid, int axis, float start, float end, float scale, byte[] tables, int offset);
 
-    /** Stores the sums of table entries at the nearest point and at the centre of each box, for one vector of blocks from {@code firstBlock}. */
-    void measureBoxes(CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, BlockFilter filter);
+    /** Of one vector of blocks from {@code firstBlock}, returns those whose box has a point with a sum of entries of at most the threshold. */
+    long selectBoxes(CodeSegment segment, int firstBlock, TableFilter filter);
+
+    /** Like {@link #selectBoxes}, for the centre of each box. */
+    long selectCentres(CodeSegment segment, int firstBlock, TableFilter filter);
 
     /** Stores for each of 16 tables one that depends only on the low nibble of its index: the smallest entry with that nibble. */
     void coarsenTables(byte[] tables, byte[] nibbleTables);
@@ -35,19 +39,22 @@ interface ScanKernels {
     long scanNibbles(byte[] nibbles, int firstBlock, long blocks, byte[] tables, int threshold);
 
     /**
-     * For each row in {@code slices}, sums its entries in 16 tables, shifts that sum right by {@code shift}, and adds it to
-     * {@code sums}. Returns the slices that still have a sum below {@link #MAX_SUM}.
+     * For each row in {@code slices} of the {@code buffer} of a {@link TileReader}, sums {@code bias} and its entries in 16 tables, shifts that right by
+     * {@code shift}, and adds it to the row's sum, which starts at 0 in stage 0. Returns the slices that still have a sum below {@link #MAX_SUM}.
      */
-    long scanStage(byte[] codes, int tileOffset, int blockSize, byte[] tables, int shift, long slices, byte[] sums);
+    long scanStage(MemorySegment buffer, int stage, byte[] tables, int bias, int shift, long slices);
 
     /** Returns the mask of the sums that are at most {@code threshold}, in one vector from {@code offset}. */
-    long selectSums(byte[] sums, int offset, int threshold);
+    long selectSums(MemorySegment buffer, int offset, int threshold);
+
+    /** Copies 16 columns. */
+    void copyBlock(byte[] columns, int columnOffset, MemorySegment buffer, int offset);
 
     /** See {@link NibblePlanes#joinBlock}. */
-    void joinBlock(NibblePlanes planes, int block, byte[] columns, int offset);
+    void joinBlock(NibblePlanes planes, int block, MemorySegment buffer, int offset);
 
     /** See {@link CodePacking#unpackBlock}. */
-    void unpackBlock(byte[][] stages, int stage, int firstOffset, int offset, byte[] codes, int codeOffset);
+    void unpackBlock(MemorySegment buffer, int offset);
 
     /** Returns the squared distance from {@code point} to the point with the given grid positions. */
     float measurePositions(CodeGrid grid, float[] positions, float[] point);

@@ -1,7 +1,7 @@
 package org.gngtree.core.codes;
 
 /** Decodes the rows of a {@link CodeSegment}, in order, to points in the input space. Not thread-safe. */
-public final class SegmentDecoder {
+public final class SegmentDecoder implements AutoCloseable {
     private final CodeSegment segment;
     private final TileReader tile;
     private final float maxDecodedNorm;
@@ -13,7 +13,7 @@ public final class SegmentDecoder {
 
     public SegmentDecoder(CodeSegment segment) {
         this.segment = segment;
-        tile = new TileReader(segment);
+        tile = TileReader.openSegment(segment);
         maxDecodedNorm = segment.grid.computeMaxNorm();
         rotatedRow = new float[segment.basis.dimension];
         point = new float[CodeBasis.padDimension(rotatedRow.length)];
@@ -22,11 +22,11 @@ public final class SegmentDecoder {
     /** Returns the next row's finite point, in a buffer that the next call overwrites. */
     public float[] decodeNextRow() {
         int row = nextRow++;
-        if (row % CodeSegment.TILE_ROW_COUNT == 0) {
-            tile.selectTile(row / CodeSegment.TILE_ROW_COUNT);
+        if (row % TileReader.TILE_ROW_COUNT == 0) {
+            tile.selectTile(row / TileReader.TILE_ROW_COUNT);
         }
         if (row % CodeSegment.BLOCK_ROW_COUNT == 0) {
-            block = tile.decodeBlock(row % CodeSegment.TILE_ROW_COUNT / CodeSegment.BLOCK_ROW_COUNT);
+            block = tile.decodeBlock(row % TileReader.TILE_ROW_COUNT / CodeSegment.BLOCK_ROW_COUNT);
         }
         segment.basis.restoreLane(block, BlockKernels.getLane(row % CodeSegment.BLOCK_ROW_COUNT), rotatedRow, point);
         double inverseScale = 1 / segment.normalization.scale();
@@ -46,5 +46,10 @@ public final class SegmentDecoder {
     /** Returns an upper bound, possibly infinite, of the difference between the last point and its row on any axis. */
     public double getError() {
         return error;
+    }
+
+    @Override
+    public void close() {
+        tile.close();
     }
 }

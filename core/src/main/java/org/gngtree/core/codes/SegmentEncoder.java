@@ -6,14 +6,18 @@ import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
 
 import java.util.Arrays;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.RowGroups;
+import org.gngtree.core.filter.ReferenceDistance;
+import org.gngtree.core.kernel.Kernels;
 
-/** Fits a segment's normalization and grid to a sample, and then encodes one block at a time. */
+/** Encodes a segment one block at a time, with a shared codebook or with a normalization and a grid that it fits to a sample. */
 public final class SegmentEncoder {
     private static final BlockKernels KERNELS = BlockKernels.SELECTED;
     private static final int ROWS_PER_SAMPLE_ROW = 16;
     private static final int MIN_SAMPLE_ROW_COUNT = 256;
     private static final int MAX_SAMPLE_ROW_COUNT = 1024;
+
+    /** A grid that is fitted to normally distributed rows has a third of this {@link #measureRelativeError}. */
+    private static final double MAX_RELATIVE_ERROR = 0.06;
 
     private final CodeSegment segment;
     private final int dimension;
@@ -24,29 +28,61 @@ public final class SegmentEncoder {
     private final float[] squaredErrors = new float[BLOCK_ROW_COUNT];
     private final byte[] unpackedCodes = new byte[BLOCK_ROW_COUNT];
     private final float[] cells = new float[BLOCK_ROW_COUNT];
+    private final RowSorter sorter = new RowSorter();
     private int addedRowCount;
 
-    /** Starts the segment of 1 to {@link CodeSegment#MAX_ROW_COUNT} {@code rowIndexes}. It reads only a sample of these rows. */
-    public SegmentEncoder(CodeBasis basis, RowBlock rows, int[] rowIndexes) {
-        int[] sampleRows = Normalization.sampleInliers(
-                rows,
-                rowIndexes,
-                Math.clamp(rowIndexes.length / ROWS_PER_SAMPLE_ROW, MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT));
-        segment = new CodeSegment(
-                new Codebook(basis, Normalization.fitRows(rows, sampleRows), CodeGrid.createEmpty(basis.dimension)),
-                rowIndexes.length);
-        dimension = rows.getDimension();
+    SegmentEncoder(CodeSegment segment) {
+        this.segment = segment;
+        dimension = segment.basis.dimension;
         isExactInFloat32 = segment.normalization.isExactInFloat32();
         normalizedRows = new float[dimension * BLOCK_ROW_COUNT];
         normalizedColumns = new float[normalizedRows.length];
         rotated = new float[segment.stageCount * STAGE_AXIS_COUNT * BLOCK_ROW_COUNT];
-        fitGrid(rows, sampleRows);
     }
 
-    static CodeSegment encodeRows(CodeBasis basis, RowBlock rows) {
-        SegmentEncoder encoder = new SegmentEncoder(basis, rows, RowGroups.createRange(0, rows.getRowCount()));
-        encoder.addRows(rows);
-        return encoder.segment;
+    /** Starts the segment of 1 to {@link CodeSegment#MAX_ROW_COUNT} {@code rowIndexes}. It reads only a sample of these rows. */
+    public static SegmentEncoder startWithOwnGrid(CodeBasis basis, RowBlock rows, int[] rowIndexes) {
+        int[] sampleRows = Normalization.sampleInliers(
+                rows,
+                rowIndexes,
+                Math.clamp(rowIndexes.length / ROWS_PER_SAMPLE_ROW, MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT));
+        return new SegmentEncoder(new CodeSegment(fitCodebook(basis, rows, sampleRows), false, rowIndexes.length));
+    }
+
+    /** Like {@link #startWithOwnGrid}, but uses {@code codebook} unless its errors would be several times those of such a grid. */
+    public static SegmentEncoder startSegment(Codebook codebook, RowBlock rows, int[] rowIndexes) {
+        return measureRelativeError(codebook, rows, rowIndexes) <= MAX_RELATIVE_ERROR
+                ? new SegmentEncoder(new CodeSegment(codebook, true, rowIndexes.length))
+                : startWithOwnGrid(codebook.basis, rows, rowIndexes);
+    }
+
+    static Codebook fitCodebook(CodeBasis basis, RowBlock rows, int[] sampleRows) {
+        Codebook codebook =
+                new Codebook(basis, Normalization.fitRows(rows, sampleRows), CodeGrid.createEmpty(basis.dimension));
+        new SegmentEncoder(new CodeSegment(codebook, true, 1)).fitGrid(rows, sampleRows);
+        return codebook;
+    }
+
+    /** Returns, for a sample of {@code rowIndexes}, the median error of a code over the median distance between two rows, or NaN. */
+    static double measureRelativeError(Codebook codebook, RowBlock rows, int[] rowIndexes) {
+        int[] sampleRows = Normalization.sampleEvenly(rowIndexes, BLOCK_ROW_COUNT);
+        RowBlock sample = new RowBlock(rows.getDimension(), sampleRows.length);
+        Kernels.gatherRows(rows, sampleRows, 0, sampleRows.length, sample);
+        SegmentEncoder encoder = new SegmentEncoder(new CodeSegment(codebook, true, sampleRows.length));
+        encoder.addRows(sample);
+        double[] squaredErrors = new double[sampleRows.length];
+        double[] squaredDistances = new double[sampleRows.length];
+        float[] values = sample.getValues();
+        for (int row = 0; row < sampleRows.length; row++) {
+            squaredErrors[row] = encoder.squaredErrors[BlockKernels.getLane(row)];
+            float[] vector = Arrays.copyOfRange(values, row * encoder.dimension, (row + 1) * encoder.dimension);
+            squaredDistances[row] = ReferenceDistance.computeSquaredDistance(
+                    vector, values, (row + sampleRows.length / 2) % sampleRows.length * encoder.dimension);
+        }
+        Arrays.sort(squaredErrors);
+        Arrays.sort(squaredDistances);
+        int median = sampleRows.length / 2;
+        return Math.sqrt(squaredErrors[median] / squaredDistances[median]) / codebook.normalization.scale();
     }
 
     /** Encodes the next rows of the segment. */
@@ -60,6 +96,20 @@ public final class SegmentEncoder {
                 encodeBlock(addedRowCount / BLOCK_ROW_COUNT - 1);
             }
         }
+    }
+
+    /** Returns the indexes of {@code rows} in the order in which the next {@link #addRows} should receive them.  */
+    public int[] sortRows(RowBlock rows) {
+        int rowCount = rows.getRowCount();
+        float[] points = sorter.allocatePoints(rowCount);
+        float[] normalized = new float[BlockKernels.PROJECTED_ROW_COUNT * dimension];
+        for (int firstRow = 0; firstRow < rowCount; firstRow += BlockKernels.PROJECTED_ROW_COUNT) {
+            for (int row = firstRow; row < Math.min(rowCount, firstRow + BlockKernels.PROJECTED_ROW_COUNT); row++) {
+                normalizeRow(rows, row, normalized, row - firstRow);
+            }
+            KERNELS.projectRows(segment.basis, normalized, points, firstRow * STAGE_AXIS_COUNT);
+        }
+        return sorter.sortRows(rowCount, addedRowCount);
     }
 
     /** Returns the segment, which is complete once all of its rows have been added. */
@@ -111,11 +161,15 @@ public final class SegmentEncoder {
     }
 
     private void loadRow(RowBlock rows, int row, int lane) {
+        normalizeRow(rows, row, normalizedRows, lane);
+    }
+
+    private void normalizeRow(RowBlock rows, int row, float[] target, int targetRow) {
         if (isExactInFloat32) {
             KERNELS.normalizeRow(
-                    segment.normalization, rows.getValues(), row * dimension, normalizedRows, lane * dimension);
+                    segment.normalization, rows.getValues(), row * dimension, target, targetRow * dimension);
         } else {
-            segment.normalization.normalizeRow(rows.getValues(), row * dimension, normalizedRows, lane * dimension);
+            segment.normalization.normalizeRow(rows.getValues(), row * dimension, target, targetRow * dimension);
         }
     }
 

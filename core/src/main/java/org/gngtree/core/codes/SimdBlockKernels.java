@@ -9,6 +9,8 @@ import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.kernel.PreferredSpecies.BYTES;
 import static org.gngtree.core.kernel.PreferredSpecies.FLOATS;
 
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -127,6 +129,41 @@ final class SimdBlockKernels implements BlockKernels {
     }
 
     @Override
+    public void projectRows(CodeBasis basis, float[] rows, float[] points, int offset) {
+        int dimension = basis.dimension;
+        int axisCount = basis.getGroupEnd(0);
+        for (int output = 0; output < CodeSegment.STAGE_AXIS_COUNT; output += LANE_COUNT) {
+            FloatVector sum0 = FloatVector.zero(FLOATS);
+            FloatVector sum1 = sum0;
+            FloatVector sum2 = sum0;
+            FloatVector sum3 = sum0;
+            FloatVector sum4 = sum0;
+            FloatVector sum5 = sum0;
+            FloatVector sum6 = sum0;
+            FloatVector sum7 = sum0;
+            for (int axis = 0; axis < axisCount; axis++) {
+                FloatVector weights = FloatVector.fromArray(FLOATS, basis.weights, axis * GROUP_AXIS_COUNT + output);
+                sum0 = weights.fma(FloatVector.broadcast(FLOATS, rows[axis]), sum0);
+                sum1 = weights.fma(FloatVector.broadcast(FLOATS, rows[dimension + axis]), sum1);
+                sum2 = weights.fma(FloatVector.broadcast(FLOATS, rows[2 * dimension + axis]), sum2);
+                sum3 = weights.fma(FloatVector.broadcast(FLOATS, rows[3 * dimension + axis]), sum3);
+                sum4 = weights.fma(FloatVector.broadcast(FLOATS, rows[4 * dimension + axis]), sum4);
+                sum5 = weights.fma(FloatVector.broadcast(FLOATS, rows[5 * dimension + axis]), sum5);
+                sum6 = weights.fma(FloatVector.broadcast(FLOATS, rows[6 * dimension + axis]), sum6);
+                sum7 = weights.fma(FloatVector.broadcast(FLOATS, rows[7 * dimension + axis]), sum7);
+            }
+            sum0.intoArray(points, offset + output);
+            sum1.intoArray(points, offset + output + CodeSegment.STAGE_AXIS_COUNT);
+            sum2.intoArray(points, offset + output + 2 * CodeSegment.STAGE_AXIS_COUNT);
+            sum3.intoArray(points, offset + output + 3 * CodeSegment.STAGE_AXIS_COUNT);
+            sum4.intoArray(points, offset + output + 4 * CodeSegment.STAGE_AXIS_COUNT);
+            sum5.intoArray(points, offset + output + 5 * CodeSegment.STAGE_AXIS_COUNT);
+            sum6.intoArray(points, offset + output + 6 * CodeSegment.STAGE_AXIS_COUNT);
+            sum7.intoArray(points, offset + output + 7 * CodeSegment.STAGE_AXIS_COUNT);
+        }
+    }
+
+    @Override
     public void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors) {
         FloatVector step = FloatVector.broadcast(FLOATS, grid.steps()[axis]);
         FloatVector halfStep = FloatVector.broadcast(FLOATS, grid.steps()[axis] / 2);
@@ -177,11 +214,12 @@ final class SimdBlockKernels implements BlockKernels {
     }
 
     @Override
-    public void decodeColumn(CodeGrid grid, int axis, byte[] codes, int offset, float[] rotated) {
+    public void decodeColumn(CodeGrid grid, int axis, MemorySegment codes, int offset, float[] rotated) {
         FloatVector step = FloatVector.broadcast(FLOATS, grid.steps()[axis]);
         FloatVector curvature = FloatVector.broadcast(FLOATS, grid.curvatures()[axis]);
         for (int word = 0; word < WORD_COUNT; word += LANE_COUNT) {
-            IntVector words = ByteVector.fromArray(BYTES, codes, offset + word * Integer.BYTES)
+            IntVector words = ByteVector.fromMemorySegment(
+                            BYTES, codes, offset + (long) word * Integer.BYTES, ByteOrder.LITTLE_ENDIAN)
                     .reinterpretAsInts();
             IntVector cells = words.and(0x0F0F0F0F)
                     .lanewise(LSHL, 2)

@@ -12,6 +12,8 @@ import static org.gngtree.core.kernel.PreferredSpecies.BYTES;
 import static org.gngtree.core.kernel.PreferredSpecies.FLOATS;
 import static org.gngtree.core.kernel.PreferredSpecies.INTS;
 
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -24,6 +26,12 @@ import jdk.incubator.vector.VectorOperators;
 final class SimdScanKernels implements ScanKernels {
     private static final int BYTE_COUNT = BYTES.length();
     private static final int FLOAT_COUNT = FLOATS.length();
+    private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+    private static final long COLUMN_SIZE = BLOCK_ROW_COUNT;
+
+    /** From the start of a slice in the first column of a stage to its end in the last. */
+    private static final long COLUMN_SPAN = CodeSegment.FULL_BLOCK_SIZE - COLUMN_SIZE + BYTE_COUNT;
+
     private static final TableEdges EDGES = TableEdges.computeEdges(BYTE_COUNT);
     /** The bits of a gap whose square rounds down to {@link #MAX_SUM}. */
     private static final int MAX_GAP_BITS = Float.floatToRawIntBits(15.98f);
@@ -88,33 +96,41 @@ final class SimdScanKernels implements ScanKernels {
     }
 
     @Override
-    public void measureBoxes(
-            CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, BlockFilter filter) {
+    public long selectBoxes(CodeSegment segment, int firstBlock, TableFilter filter) {
+        byte[] tables = filter.getFirstTables();
+        byte[] pointCells = filter.pointCells;
         ByteVector entryOfCell = ByteVector.fromArray(BYTES, ENTRY_OF_SHIFTED_CELL, 0);
-        ByteVector nearestSum = ByteVector.zero(BYTES);
-        ByteVector centreSum = ByteVector.zero(BYTES);
-        for (int axis = 0; axis < probeCells.length; axis++) {
+        ByteVector sum = ByteVector.zero(BYTES);
+        for (int axis = 0; axis < pointCells.length; axis++) {
             int offset = 2 * axis * segment.blockCount + firstBlock;
-            ByteVector lower = ByteVector.fromArray(BYTES, segment.boxes, offset);
-            ByteVector upper = ByteVector.fromArray(BYTES, segment.boxes, offset + segment.blockCount);
-            ByteVector table = entryOfCell.selectFrom(ByteVector.fromArray(BYTES, tables, axis * BYTE_COUNT));
-            ByteVector nearestEntries = ByteVector.broadcast(BYTES, probeCells[axis])
-                    .max(lower)
-                    .min(upper)
+            ByteVector entries = ByteVector.broadcast(BYTES, pointCells[axis])
+                    .max(ByteVector.fromArray(BYTES, segment.boxes, offset))
+                    .min(ByteVector.fromArray(BYTES, segment.boxes, offset + segment.blockCount))
                     .reinterpretAsInts()
                     .lanewise(LSHR, CELL_SHIFT)
                     .reinterpretAsBytes()
-                    .selectFrom(table);
-            ByteVector centreEntries = lower.add(upper)
+                    .selectFrom(entryOfCell);
+            sum = sum.lanewise(SUADD, entries.selectFrom(ByteVector.fromArray(BYTES, tables, axis * BYTE_COUNT)));
+        }
+        return sum.compare(ULE, (byte) filter.getThreshold()).toLong();
+    }
+
+    @Override
+    public long selectCentres(CodeSegment segment, int firstBlock, TableFilter filter) {
+        byte[] tables = filter.getFirstTables();
+        ByteVector entryOfCell = ByteVector.fromArray(BYTES, ENTRY_OF_SHIFTED_CELL, 0);
+        ByteVector sum = ByteVector.zero(BYTES);
+        for (int axis = 0; axis < filter.pointCells.length; axis++) {
+            int offset = 2 * axis * segment.blockCount + firstBlock;
+            ByteVector entries = ByteVector.fromArray(BYTES, segment.boxes, offset)
+                    .add(ByteVector.fromArray(BYTES, segment.boxes, offset + segment.blockCount))
                     .reinterpretAsInts()
                     .lanewise(LSHR, CELL_SHIFT + 1)
                     .reinterpretAsBytes()
-                    .selectFrom(table);
-            nearestSum = nearestSum.lanewise(SUADD, nearestEntries);
-            centreSum = centreSum.lanewise(SUADD, centreEntries);
+                    .selectFrom(entryOfCell);
+            sum = sum.lanewise(SUADD, entries.selectFrom(ByteVector.fromArray(BYTES, tables, axis * BYTE_COUNT)));
         }
-        nearestSum.intoArray(filter.nearestSums, 0);
-        centreSum.intoArray(filter.centreSums, 0);
+        return sum.compare(ULE, (byte) filter.getThreshold()).toLong();
     }
 
     @Override
@@ -224,10 +240,10 @@ final class SimdScanKernels implements ScanKernels {
     }
 
     @Override
-    public long scanStage(
-            byte[] codes, int tileOffset, int blockSize, byte[] tables, int shift, long slices, byte[] sums) {
+    public long scanStage(MemorySegment buffer, int stage, byte[] tables, int bias, int shift, long slices) {
         // The lookups are unrolled so that the tables stay in registers.
-        ByteVector table0 = ByteVector.fromArray(BYTES, tables, 0);
+        ByteVector table0 =
+                ByteVector.fromArray(BYTES, tables, 0).lanewise(SUADD, ByteVector.broadcast(BYTES, (byte) bias));
         ByteVector table1 = ByteVector.fromArray(BYTES, tables, BYTE_COUNT);
         ByteVector table2 = ByteVector.fromArray(BYTES, tables, 2 * BYTE_COUNT);
         ByteVector table3 = ByteVector.fromArray(BYTES, tables, 3 * BYTE_COUNT);
@@ -244,34 +260,83 @@ final class SimdScanKernels implements ScanKernels {
         ByteVector table14 = ByteVector.fromArray(BYTES, tables, 14 * BYTE_COUNT);
         ByteVector table15 = ByteVector.fromArray(BYTES, tables, 15 * BYTE_COUNT);
         ByteVector shiftMask = ByteVector.broadcast(BYTES, (byte) (MAX_SUM >> shift));
+        int stageOffset = TileReader.getOffset(stage, 0);
+        int inputOffset = stage == 0 ? TileReader.ZEROS_OFFSET : TileReader.SUMS_OFFSET;
         long survivors = 0;
         for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
             int slice = Long.numberOfTrailingZeros(remaining);
             int row = slice * BYTE_COUNT;
-            int offset = tileOffset + (row >>> 6) * blockSize + (row & (BLOCK_ROW_COUNT - 1));
-            ByteVector even = loadColumn(codes, offset, 0).selectFrom(table0);
-            ByteVector odd = loadColumn(codes, offset, 1).selectFrom(table1);
-            even = even.lanewise(SUADD, loadColumn(codes, offset, 2).selectFrom(table2));
-            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 3).selectFrom(table3));
-            even = even.lanewise(SUADD, loadColumn(codes, offset, 4).selectFrom(table4));
-            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 5).selectFrom(table5));
-            even = even.lanewise(SUADD, loadColumn(codes, offset, 6).selectFrom(table6));
-            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 7).selectFrom(table7));
-            even = even.lanewise(SUADD, loadColumn(codes, offset, 8).selectFrom(table8));
-            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 9).selectFrom(table9));
-            even = even.lanewise(SUADD, loadColumn(codes, offset, 10).selectFrom(table10));
-            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 11).selectFrom(table11));
-            even = even.lanewise(SUADD, loadColumn(codes, offset, 12).selectFrom(table12));
-            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 13).selectFrom(table13));
-            even = even.lanewise(SUADD, loadColumn(codes, offset, 14).selectFrom(table14));
-            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 15).selectFrom(table15));
+            // One check of this slice's bounds replaces those of its 16 columns.
+            MemorySegment codes = buffer.asSlice(
+                    stageOffset + (row >>> 6) * CodeSegment.FULL_BLOCK_SIZE + (row & (BLOCK_ROW_COUNT - 1)),
+                    COLUMN_SPAN);
+            ByteVector even =
+                    ByteVector.fromMemorySegment(BYTES, codes, 0, ORDER).selectFrom(table0);
+            ByteVector odd = ByteVector.fromMemorySegment(BYTES, codes, COLUMN_SIZE, ORDER)
+                    .selectFrom(table1);
+            even = even.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 2 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table2));
+            odd = odd.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 3 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table3));
+            even = even.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 4 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table4));
+            odd = odd.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 5 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table5));
+            even = even.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 6 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table6));
+            odd = odd.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 7 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table7));
+            even = even.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 8 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table8));
+            odd = odd.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 9 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table9));
+            even = even.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 10 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table10));
+            odd = odd.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 11 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table11));
+            even = even.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 12 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table12));
+            odd = odd.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 13 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table13));
+            even = even.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 14 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table14));
+            odd = odd.lanewise(
+                    SUADD,
+                    ByteVector.fromMemorySegment(BYTES, codes, 15 * COLUMN_SIZE, ORDER)
+                            .selectFrom(table15));
             ByteVector sum = even.lanewise(SUADD, odd)
                     .reinterpretAsInts()
                     .lanewise(LSHR, shift)
                     .reinterpretAsBytes()
                     .and(shiftMask)
-                    .lanewise(SUADD, ByteVector.fromArray(BYTES, sums, row));
-            sum.intoArray(sums, row);
+                    .lanewise(SUADD, ByteVector.fromMemorySegment(BYTES, buffer, inputOffset + row, ORDER));
+            sum.intoMemorySegment(buffer, TileReader.SUMS_OFFSET + row, ORDER);
             long rows = sum.compare(NE, (byte) MAX_SUM).toLong();
             // The sign bit tells whether any row is left. A branch here would be unpredictable.
             survivors |= (rows | -rows) >>> (Long.SIZE - 1) << slice;
@@ -279,19 +344,23 @@ final class SimdScanKernels implements ScanKernels {
         return survivors;
     }
 
-    private static ByteVector loadColumn(byte[] codes, int offset, int column) {
-        return ByteVector.fromArray(BYTES, codes, offset + column * BLOCK_ROW_COUNT);
-    }
-
     @Override
-    public long selectSums(byte[] sums, int offset, int threshold) {
-        return ByteVector.fromArray(BYTES, sums, offset)
+    public long selectSums(MemorySegment buffer, int offset, int threshold) {
+        return ByteVector.fromMemorySegment(BYTES, buffer, offset, ORDER)
                 .compare(ULE, (byte) threshold)
                 .toLong();
     }
 
     @Override
-    public void joinBlock(NibblePlanes planes, int block, byte[] columns, int offset) {
+    public void copyBlock(byte[] columns, int columnOffset, MemorySegment buffer, int offset) {
+        for (int index = 0; index < CodeSegment.FULL_BLOCK_SIZE; index += BYTE_COUNT) {
+            ByteVector.fromArray(BYTES, columns, columnOffset + index)
+                    .intoMemorySegment(buffer, (long) offset + index, ORDER);
+        }
+    }
+
+    @Override
+    public void joinBlock(NibblePlanes planes, int block, MemorySegment buffer, int offset) {
         IntVector mask = IntVector.broadcast(INTS, (int) NibblePlanes.LOW_NIBBLES);
         for (int index = 0; index < NibblePlanes.BLOCK_SIZE; index += BYTE_COUNT) {
             int source = block * NibblePlanes.BLOCK_SIZE + index;
@@ -301,30 +370,25 @@ final class SimdScanKernels implements ScanKernels {
             IntVector difference = coarse.lanewise(LSHR, 4).lanewise(XOR, fine).and(mask);
             coarse.lanewise(XOR, difference.lanewise(LSHL, 4))
                     .reinterpretAsBytes()
-                    .intoArray(columns, offset + index);
+                    .intoMemorySegment(buffer, (long) offset + index, ORDER);
             fine.lanewise(XOR, difference)
                     .reinterpretAsBytes()
-                    .intoArray(columns, offset + NibblePlanes.BLOCK_SIZE + index);
+                    .intoMemorySegment(buffer, (long) offset + NibblePlanes.BLOCK_SIZE + index, ORDER);
         }
     }
 
     @Override
-    public void unpackBlock(byte[][] stages, int stage, int firstOffset, int offset, byte[] codes, int codeOffset) {
+    public void unpackBlock(MemorySegment buffer, int offset) {
         IntVector mask = IntVector.broadcast(INTS, (int) CodePacking.HIGH_BITS);
-        byte[] lowParts = stages[stage - 3];
-        byte[] middleParts = stages[stage - 2];
-        byte[] highParts = stages[stage - 1];
-        for (int index = offset; index < offset + CodeSegment.FULL_BLOCK_SIZE; index += BYTE_COUNT) {
-            IntVector low = ByteVector.fromArray(BYTES, lowParts, index - offset + firstOffset)
-                    .reinterpretAsInts();
-            IntVector middle = ByteVector.fromArray(BYTES, middleParts, index).reinterpretAsInts();
-            IntVector high = ByteVector.fromArray(BYTES, highParts, index).reinterpretAsInts();
+        for (long index = offset; index < offset + CodeSegment.FULL_BLOCK_SIZE; index += BYTE_COUNT) {
+            IntVector low = IntVector.fromMemorySegment(INTS, buffer, index - 3L * TileReader.STAGE_SIZE, ORDER);
+            IntVector middle = IntVector.fromMemorySegment(INTS, buffer, index - 2L * TileReader.STAGE_SIZE, ORDER);
+            IntVector high = IntVector.fromMemorySegment(INTS, buffer, index - TileReader.STAGE_SIZE, ORDER);
             low.and(mask)
                     .lanewise(LSHR, 6)
                     .or(middle.and(mask).lanewise(LSHR, 4))
                     .or(high.and(mask).lanewise(LSHR, 2))
-                    .reinterpretAsBytes()
-                    .intoArray(codes, index - offset + codeOffset);
+                    .intoMemorySegment(buffer, index, ORDER);
         }
     }
 

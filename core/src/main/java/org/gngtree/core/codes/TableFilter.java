@@ -5,7 +5,6 @@ import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
 import static org.gngtree.core.codes.ScanKernels.MAX_SUM;
 import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +31,11 @@ final class TableFilter {
     /** The cell of {@link #lower} on each axis of stage 0. */
     final byte[] pointCells;
 
-    private final CodeSegment segment;
+    final Codebook codebook;
     private final int maxShift;
     private final byte[][] tables;
     private double tableRadius = Double.POSITIVE_INFINITY;
+    private double lastRadius = Double.POSITIVE_INFINITY;
     private byte @Nullable [] nibbleTables;
     private boolean isBounded;
     /** The largest sum of a row in the ball. */
@@ -43,31 +43,50 @@ final class TableFilter {
 
     private int filledStageCount;
 
-    private TableFilter(CodeSegment segment, float[] lower, float[] upper, double pointNorm, int maxShift) {
-        this.segment = segment;
+    /** Takes over the arrays of {@code previous}, which has the same dimension. */
+    private TableFilter(
+            Codebook codebook,
+            float[] lower,
+            float[] upper,
+            double pointNorm,
+            int maxShift,
+            @Nullable TableFilter previous) {
+        this.codebook = codebook;
         this.lower = lower;
         this.upper = upper;
         this.pointNorm = pointNorm;
         this.maxShift = maxShift;
-        tables = new byte[segment.stageCount][];
-        pointCells = new byte[segment.getAxisCount(0)];
+        int dimension = codebook.basis.dimension;
+        tables = previous == null ? new byte[Math.ceilDiv(dimension, STAGE_AXIS_COUNT)][] : previous.tables;
+        pointCells = new byte[Math.min(dimension, STAGE_AXIS_COUNT)];
         for (int axis = 0; axis < pointCells.length; axis++) {
-            pointCells[axis] = (byte) segment.grid.findCell(axis, lower[axis]);
+            pointCells[axis] = (byte) codebook.grid.findCell(axis, lower[axis]);
         }
     }
 
-    static TableFilter createForBall(CodeSegment segment, float[] normalizedCentre) {
-        float[] point = segment.basis.rotateVector(normalizedCentre);
+    static TableFilter createForBall(Codebook codebook, float[] normalizedCentre, @Nullable TableFilter previous) {
+        float[] point = codebook.basis.rotateVector(normalizedCentre);
         double squaredNorm = 0;
         for (float coordinate : normalizedCentre) {
             squaredNorm += (double) coordinate * coordinate;
         }
-        return new TableFilter(segment, point, point, Math.sqrt(squaredNorm), MAX_SHIFT);
+        return new TableFilter(codebook, point, point, Math.sqrt(squaredNorm), MAX_SHIFT, previous);
     }
 
-    /** The corners are normalized, and the basis must be a permutation. No sum is shifted, so any one axis excludes a row. */
-    static TableFilter createForBox(CodeSegment segment, float[] lower, float[] upper) {
-        return new TableFilter(segment, segment.basis.rotateVector(lower), segment.basis.rotateVector(upper), 0, 0);
+    /**
+     * The corners are normalized. If the basis is a permutation, no sum is shifted, so any one axis excludes a row. Otherwise the filter is the ball around
+     * the box.
+     */
+    static TableFilter createForBox(Codebook codebook, float[] lower, float[] upper, @Nullable TableFilter previous) {
+        if (codebook.basis.isPermutation) {
+            return new TableFilter(
+                    codebook, codebook.basis.rotateVector(lower), codebook.basis.rotateVector(upper), 0, 0, previous);
+        }
+        float[] centre = new float[lower.length];
+        for (int axis = 0; axis < centre.length; axis++) {
+            centre[axis] = (lower[axis] + upper[axis]) / 2;
+        }
+        return createForBall(codebook, centre, previous);
     }
 
     /** Bounds all rounding errors of a normalized {@code distance} from the centre. See {@link SegmentScanner}. */
@@ -77,6 +96,10 @@ final class TableFilter {
 
     /** Sets the normalized radius, which may be infinite. */
     void setRadius(double radius) {
+        if (radius == lastRadius) {
+            return;
+        }
+        lastRadius = radius;
         double safeRadius = radius + computeMargin(radius);
         isBounded = safeRadius < MAX_RADIUS;
         if (!isBounded) {
@@ -127,32 +150,22 @@ final class TableFilter {
 
     /**
      * Returns those of {@code slices} that may have a row in the ball; such a row's sum in {@code tile} is below {@link
-     * ScanKernels#MAX_SUM}. The first stage of every group, which has the most variance, is scanned first, then the second, and so on.
+     * ScanKernels#MAX_SUM}. The first stage of every group, which has the most variance, is scanned first, then the second, and so on. Requires {@link #isBounded}.
      */
     long filterRows(TileReader tile, long slices) {
-        Arrays.fill(tile.sums, (byte) (MAX_SUM - 1 - threshold));
-        if (!isBounded) {
-            return slices;
-        }
-        long survivors = slices;
-        int stage = 0;
-        for (int rank = 0; rank < segment.stageCount && survivors != 0; rank++) {
+        tile.loadStage(0, slices);
+        long survivors = KERNELS.scanStage(tile.buffer, 0, tables[0], MAX_SUM - 1 - threshold, 0, slices);
+        for (int rank = 1, stage = 0; rank < tables.length && survivors != 0; rank++) {
+            stage = stage + GROUP_STAGE_COUNT < tables.length
+                    ? stage + GROUP_STAGE_COUNT
+                    : stage % GROUP_STAGE_COUNT + 1;
             // Later stages add less, so their tables have finer units and lose less to rounding down.
             int shift = Math.min(maxShift, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank + 1));
             if (rank == filledStageCount) {
                 fillTables(stage, shift);
             }
-            survivors = KERNELS.scanStage(
-                    tile.readStage(stage, survivors),
-                    tile.getOffset(stage, 0),
-                    segment.getBlockSize(stage),
-                    tables[stage],
-                    shift,
-                    survivors,
-                    tile.sums);
-            stage = stage + GROUP_STAGE_COUNT < segment.stageCount
-                    ? stage + GROUP_STAGE_COUNT
-                    : stage % GROUP_STAGE_COUNT + 1;
+            tile.loadStage(stage, survivors);
+            survivors = KERNELS.scanStage(tile.buffer, stage, tables[stage], 0, shift, survivors);
         }
         return survivors;
     }
@@ -162,10 +175,16 @@ final class TableFilter {
             tables[stage] = new byte[STAGE_AXIS_COUNT * SLICE_ROW_COUNT];
         }
         float scale = (float) (SCALED_RADIUS * Math.sqrt(1 << shift) / tableRadius);
-        for (int column = 0; column < segment.getAxisCount(stage); column++) {
-            int axis = stage * STAGE_AXIS_COUNT + column;
+        int firstAxis = stage * STAGE_AXIS_COUNT;
+        for (int axis = firstAxis; axis < Math.min(codebook.basis.dimension, firstAxis + STAGE_AXIS_COUNT); axis++) {
             KERNELS.fillTable(
-                    segment.grid, axis, lower[axis], upper[axis], scale, tables[stage], column * SLICE_ROW_COUNT);
+                    codebook.grid,
+                    axis,
+                    lower[axis],
+                    upper[axis],
+                    scale,
+                    tables[stage],
+                    (axis - firstAxis) * SLICE_ROW_COUNT);
         }
         filledStageCount++;
     }

@@ -1,45 +1,75 @@
 package org.gngtree.core.codes;
 
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
+import static org.gngtree.core.codes.CodeSegment.FULL_BLOCK_SIZE;
+import static org.gngtree.core.codes.CodeSegment.RUN_BLOCK_COUNT;
 import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
-import static org.gngtree.core.codes.CodeSegment.TILE_ROW_COUNT;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
-/** The current tile of a scan, and the buffers that its probes share. It prefetches or unpacks a block on first use. Not thread-safe. */
-final class TileReader {
+/**
+ * The current tile of a scan, and the buffers that its probes share. On first use, it copies or unpacks one stage of a block into native memory:
+ * a heap array cannot be aligned, and vectors that cross cache lines take 1.4 times as long. Instances are pooled. Not thread-safe.
+ */
+final class TileReader implements AutoCloseable {
     static final int SLICE_ROW_COUNT = ScanKernels.SELECTED.getSliceRowCount();
     static final int BLOCK_SLICE_COUNT = BLOCK_ROW_COUNT / SLICE_ROW_COUNT;
 
-    private static final byte[] NO_COLUMNS = {};
+    /** One stage of a tile fits the L1 cache, and its slices fit a mask. */
+    static final int TILE_BLOCK_COUNT = Math.min(32, SLICE_ROW_COUNT);
 
-    CodeSegment segment;
-    /** The current probe's sum of table entries for each row. */
-    final byte[] sums = new byte[TILE_ROW_COUNT];
+    static final int TILE_ROW_COUNT = TILE_BLOCK_COUNT * BLOCK_ROW_COUNT;
+
+    /** The offsets in {@link #buffer} of a zero for each row, and of the current probe's sum of table entries for each row. */
+    static final int ZEROS_OFFSET = 0;
+
+    static final int SUMS_OFFSET = TILE_ROW_COUNT;
+
+    static final int STAGE_SIZE = TILE_BLOCK_COUNT * FULL_BLOCK_SIZE;
+    private static final int CACHE_LINE_SIZE = 64;
+
+    /** Holds at most one reader for each thread that has scanned at the same time. */
+    private static final Deque<TileReader> POOL = new ConcurrentLinkedDeque<>();
+
     /** The current probe's squared distance from each lane of a decoded block. */
     final float[] squaredDistances = new float[BLOCK_ROW_COUNT];
 
-    private ColumnStore columnStore;
+    MemorySegment buffer = MemorySegment.NULL;
 
-    /** The columns of each stage, or the buffer into which it is unpacked. */
-    private final byte[][] stages;
-
-    private final boolean[] isStageCurrent;
-    private final long[] loadedSlices;
-    private final float[] positions;
+    private final byte[] page = new byte[RUN_BLOCK_COUNT * FULL_BLOCK_SIZE];
+    private @Nullable CodeSegment segment;
+    private long[] loadedSlices = {};
+    private float[] positions = {};
     private float[] decodedBlock = {};
-    private int tile;
-    /** Keeps the JIT compiler from eliminating the reads of {@link #prefetchBlock}. */
-    int prefetchSink;
+    private int firstBlock;
 
-    TileReader(CodeSegment segment) {
-        this.segment = segment;
-        columnStore = segment.getColumnStore();
-        stages = new byte[segment.stageCount][];
-        Arrays.fill(stages, NO_COLUMNS);
-        isStageCurrent = new boolean[segment.stageCount];
-        loadedSlices = new long[segment.stageCount];
-        positions = new float[CodeBasis.padDimension(segment.basis.dimension)];
+    private TileReader() {}
+
+    /** Returns a reader of {@code segment}, which must be closed exactly once. */
+    static TileReader openSegment(CodeSegment segment) {
+        TileReader reader = Objects.requireNonNullElseGet(POOL.pollFirst(), TileReader::new);
+        reader.segment = segment;
+        if (reader.loadedSlices.length != segment.stageCount) {
+            reader.loadedSlices = new long[segment.stageCount];
+            reader.positions = new float[CodeBasis.padDimension(segment.basis.dimension)];
+        }
+        if (reader.buffer.byteSize() < getOffset(segment.stageCount, 0)) {
+            reader.buffer = Arena.ofAuto().allocate(getOffset(segment.stageCount, 0), CACHE_LINE_SIZE);
+        }
+        return reader;
+    }
+
+    @Override
+    public void close() {
+        segment = null;
+        POOL.addFirst(this);
     }
 
     /** Returns the mask of the bits from {@code start} below {@code end}. The range must overlap 0 to 63. */
@@ -63,96 +93,81 @@ final class TileReader {
         return slices;
     }
 
-    /** Continues with another segment of the same dimension, and keeps the buffers. */
-    void selectSegment(CodeSegment selectedSegment) {
-        for (int stage = 0; stage < stages.length && columnStore instanceof ColumnStore.OnHeap; stage++) {
-            if (!isBuffered(stage)) {
-                // These are the columns of the previous segment, which must not be overwritten as a buffer.
-                stages[stage] = NO_COLUMNS;
-            }
-        }
-        segment = selectedSegment;
-        columnStore = segment.getColumnStore();
+    /** Returns where {@link #buffer} holds the 16 columns of one stage of a block. Those past the dimension are arbitrary. */
+    static int getOffset(int stage, int blockInTile) {
+        return 2 * TILE_ROW_COUNT + stage * STAGE_SIZE + blockInTile * FULL_BLOCK_SIZE;
     }
 
-    void selectTile(int selectedTile) {
-        tile = selectedTile;
+    CodeSegment getSegment() {
+        return Objects.requireNonNull(segment);
+    }
+
+    void selectTile(int tile) {
+        firstBlock = tile * TILE_BLOCK_COUNT;
         Arrays.fill(loadedSlices, 0);
-        Arrays.fill(isStageCurrent, false);
     }
 
     int getFirstRow() {
-        return tile * TILE_ROW_COUNT;
+        return firstBlock * BLOCK_ROW_COUNT;
     }
 
-    /** Returns the columns of a stage. Only those of {@code slices} are certain to be valid. */
-    byte[] readStage(int stage, long slices) {
-        boolean isPacked = CodeSegment.isPacked(stage);
-        if (!isStageCurrent[stage]) {
-            loadStage(stage);
+    /** Makes one stage of {@code slices} valid in {@link #buffer}. */
+    void loadStage(int stage, long slices) {
+        if ((slices & ~loadedSlices[stage]) != 0) {
+            loadBlocks(stage, slices);
         }
-        byte[] codes = stages[stage];
-        NibblePlanes planes = columnStore.planes();
+    }
+
+    private void loadBlocks(int stage, long slices) {
+        ColumnStore store = getSegment().getColumnStore();
+        boolean isPacked = CodeSegment.isPacked(stage);
+        for (int source = stage - stage % CodeSegment.GROUP_STAGE_COUNT; isPacked && source < stage; source++) {
+            loadStage(source, slices);
+        }
         for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
             int block = Long.numberOfTrailingZeros(missing) / BLOCK_SLICE_COUNT;
-            int offset = getOffset(stage, block);
-            if (stage == 0 && planes != null) {
-                ScanKernels.SELECTED.joinBlock(planes, columnStore.getFirstBlock(tile) + block, codes, offset);
-            } else if (isPacked) {
-                int firstStage = stage + 1 - CodeSegment.GROUP_STAGE_COUNT;
-                readStage(firstStage, getSlicesOfBlock(block));
-                ScanKernels.SELECTED.unpackBlock(
-                        stages, stage, getOffset(firstStage, block), getOffset(stage - 1, block), codes, offset);
-            } else if (BLOCK_SLICE_COUNT > 1) {
-                // Narrow vectors execute too many instructions per cache line to reach the next misses by themselves.
-                prefetchBlock(codes, offset);
+            if (isPacked) {
+                ScanKernels.SELECTED.unpackBlock(buffer, getOffset(stage, block));
+            } else if (store instanceof ColumnStore.InFile file) {
+                loadPage(file, stage, block - block % RUN_BLOCK_COUNT);
+            } else {
+                loadHeapBlock((ColumnStore.OnHeap) store, stage, block);
             }
             loadedSlices[stage] |= getSlicesOfBlock(block);
         }
-        return codes;
     }
 
-    /** Returns where a block starts in the result of {@link #readStage}. */
-    int getOffset(int stage, int blockInTile) {
-        return ((isBuffered(stage) ? 0 : columnStore.getFirstBlock(tile)) + blockInTile) * segment.getBlockSize(stage);
-    }
-
-    private boolean isBuffered(int stage) {
-        return CodeSegment.isPacked(stage) || (stage == 0 && columnStore.planes() != null);
-    }
-
-    private void loadStage(int stage) {
-        if (isBuffered(stage)) {
-            for (int source = stage - stage % CodeSegment.GROUP_STAGE_COUNT; source < stage; source++) {
-                if (!isStageCurrent[source]) {
-                    loadStage(source);
-                }
-            }
-            if (stages[stage].length == 0) {
-                stages[stage] = new byte[CodeSegment.TILE_BLOCK_COUNT * CodeSegment.FULL_BLOCK_SIZE];
-            }
+    private void loadHeapBlock(ColumnStore.OnHeap store, int stage, int block) {
+        NibblePlanes planes = store.planes();
+        if (stage == 0 && planes != null) {
+            ScanKernels.SELECTED.joinBlock(planes, firstBlock + block, buffer, getOffset(stage, block));
         } else {
-            columnStore.loadStage(tile, stage, stages);
+            ScanKernels.SELECTED.copyBlock(
+                    store.columns()[stage],
+                    (firstBlock + block) * getSegment().getBlockSize(stage),
+                    buffer,
+                    getOffset(stage, block));
         }
-        isStageCurrent[stage] = true;
     }
 
-    /** Reads a byte of each cache line, so that the misses of many blocks overlap. Java has no prefetch instruction. */
-    private void prefetchBlock(byte[] codes, int offset) {
-        for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
-            prefetchSink += codes[offset + column * BLOCK_ROW_COUNT];
+    private void loadPage(ColumnStore.InFile file, int stage, int firstBlockInTile) {
+        file.readPage((firstBlock + firstBlockInTile) / RUN_BLOCK_COUNT * loadedSlices.length + stage, page);
+        for (int index = 0; index < RUN_BLOCK_COUNT; index++) {
+            ScanKernels.SELECTED.copyBlock(
+                    page, index * getSegment().getBlockSize(stage), buffer, getOffset(stage, firstBlockInTile + index));
+            loadedSlices[stage] |= getSlicesOfBlock(firstBlockInTile + index);
         }
     }
 
     /** Returns the grid positions of the centres of a row's cells, in a buffer that the next call overwrites. */
     float[] readPositions(int rowInTile) {
-        for (int stage = 0; stage < segment.stageCount; stage++) {
-            byte[] codes = readStage(stage, 1L << (rowInTile / SLICE_ROW_COUNT));
-            int offset = getOffset(stage, rowInTile / BLOCK_ROW_COUNT) + rowInTile % BLOCK_ROW_COUNT;
+        for (int stage = 0; stage < loadedSlices.length; stage++) {
+            loadStage(stage, 1L << (rowInTile / SLICE_ROW_COUNT));
+            long offset = (long) getOffset(stage, rowInTile / BLOCK_ROW_COUNT) + rowInTile % BLOCK_ROW_COUNT;
             // An axis past the dimension gets an arbitrary position, which its grid maps to 0.
             for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
-                positions[stage * STAGE_AXIS_COUNT + column] =
-                        CodeGrid.getCentrePosition(codes[offset + column * BLOCK_ROW_COUNT]);
+                positions[stage * STAGE_AXIS_COUNT + column] = CodeGrid.getCentrePosition(
+                        buffer.get(ValueLayout.JAVA_BYTE, offset + (long) column * BLOCK_ROW_COUNT));
             }
         }
         return positions;
@@ -160,18 +175,19 @@ final class TileReader {
 
     /** Returns the decoded points of a block as the columns of {@link BlockKernels}, in a buffer that the next call overwrites. */
     float[] decodeBlock(int blockInTile) {
-        if (decodedBlock.length == 0) {
-            decodedBlock = new float[segment.basis.dimension * BLOCK_ROW_COUNT];
+        CodeSegment codes = getSegment();
+        if (decodedBlock.length != codes.basis.dimension * BLOCK_ROW_COUNT) {
+            decodedBlock = new float[codes.basis.dimension * BLOCK_ROW_COUNT];
         }
-        for (int stage = 0; stage < segment.stageCount; stage++) {
-            byte[] codes = readStage(stage, getSlicesOfBlock(blockInTile));
+        for (int stage = 0; stage < codes.stageCount; stage++) {
+            loadStage(stage, getSlicesOfBlock(blockInTile));
             int offset = getOffset(stage, blockInTile);
-            int axisCount = segment.getAxisCount(stage);
+            int axisCount = codes.getAxisCount(stage);
             for (int column = 0; column < axisCount; column++) {
                 BlockKernels.SELECTED.decodeColumn(
-                        segment.grid,
+                        codes.grid,
                         stage * STAGE_AXIS_COUNT + column,
-                        codes,
+                        buffer,
                         offset + column * BLOCK_ROW_COUNT,
                         decodedBlock);
             }

@@ -7,14 +7,14 @@ final class VectorScan extends ProbeScan {
 
     private final double inverseScale;
 
-    VectorScan(TileReader tile, CandidateSink sink, float[] vector) {
-        super(tile, sink, TableFilter.createForBall(tile.segment, tile.segment.normalization.normalizeVector(vector)));
-        inverseScale = 1 / tile.segment.normalization.scale();
+    VectorScan(TileReader tile, CodeProbe probe, CandidateSink sink) {
+        super(tile, probe, sink);
+        inverseScale = 1 / segment.normalization.scale();
     }
 
     @Override
     double getRadius() {
-        return Math.sqrt(Math.max(0, sink.getLimit())) * tile.segment.normalization.scale();
+        return Math.sqrt(Math.max(0, sink.getLimit())) * segment.normalization.scale();
     }
 
     @Override
@@ -28,14 +28,13 @@ final class VectorScan extends ProbeScan {
             int rowInTile = blockInTile * CodeSegment.BLOCK_ROW_COUNT + rowInBlock;
             float squaredEstimate = isDense
                     ? tile.squaredDistances[BlockKernels.getLane(rowInBlock)]
-                    : ScanKernels.SELECTED.measurePositions(
-                            tile.segment.grid, tile.readPositions(rowInTile), filter.lower);
+                    : ScanKernels.SELECTED.measurePositions(segment.grid, tile.readPositions(rowInTile), filter.lower);
             offerRow(tile.getFirstRow() + rowInTile, Math.sqrt(squaredEstimate));
         }
     }
 
     private void offerRow(int row, double estimate) {
-        double error = tile.segment.getError(row);
+        double error = segment.getError(row);
         error += filter.computeMargin(estimate + error);
         double lower = estimate > error ? (estimate - error) * inverseScale : 0;
         if (lower * lower <= sink.getLimit()) {

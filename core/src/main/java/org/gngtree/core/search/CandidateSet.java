@@ -30,6 +30,7 @@ final class CandidateSet {
 
     private int overflowShard;
     private long certainHitCount;
+    private double limit;
     private boolean isFirstRound = true;
 
     /** @param capacity the most candidates of one round; at least twice {@code k} */
@@ -38,11 +39,16 @@ final class CandidateSet {
         this.capacity = capacity;
         hits = new HitCollector(task.query(), task.bound());
         upperBounds = task.query().getMaxHitCount() <= capacity ? new HitCollector(task.query(), task.bound()) : null;
+        updateLimit();
     }
 
     /** Returns the squared distance above which no row is a hit. It never increases. */
     double getLimit() {
-        return upperBounds == null
+        return limit;
+    }
+
+    private void updateLimit() {
+        limit = upperBounds == null
                 ? hits.getDistanceLimit()
                 : Math.min(hits.getDistanceLimit(), upperBounds.getDistanceLimit());
     }
@@ -103,6 +109,7 @@ final class CandidateSet {
     /** Adds the distance of a result of {@link #takeCandidates}. */
     void addMeasurement(long id, double distance) {
         hits.offerHit(id, distance);
+        updateLimit();
     }
 
     /** Returns at most the size of the answer. It counts the candidates whose upper bound is within the limit. */
@@ -119,6 +126,7 @@ final class CandidateSet {
         if (upperBounds != null) {
             upperBounds.offerHit(id, upperBound);
         }
+        updateLimit();
     }
 
     private void removeExcludedCandidates() {

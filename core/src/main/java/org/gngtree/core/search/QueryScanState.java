@@ -3,6 +3,7 @@ package org.gngtree.core.search;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.cells.BoxFilter;
+import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.shard.ShardIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class QueryScanState {
     private final QueryShape shape;
     private final CandidateSet candidates;
     private final VisitPlanner planner;
+    private final CodeProbe probe;
 
     private final SearchCounts counts = new SearchCounts();
     private final PruningBudget nodeTests = new PruningBudget();
@@ -31,11 +33,16 @@ final class QueryScanState {
         shape = QueryShape.of(task.query());
         candidates = new CandidateSet(task, maxCandidateCount);
         planner = new VisitPlanner(task);
+        probe = shape.createProbe();
         boxFilter = shape instanceof QueryShape.Box query ? new BoxFilter(query.box()) : null;
     }
 
     QueryShape getShape() {
         return shape;
+    }
+
+    CodeProbe getProbe() {
+        return probe;
     }
 
     CandidateSet getCandidates() {

@@ -1,6 +1,5 @@
 package org.gngtree.core.search;
 
-import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.filter.BoxBounds;
 import org.gngtree.core.filter.Halfspace;
@@ -36,7 +35,7 @@ sealed interface QueryShape extends ExactRows.AxisTerm {
     /** Returns at most the distance of every row in {@code nodeBox}, without a rounding margin near {@code limit}. */
     double measureBox(Hyperbox nodeBox, double limit);
 
-    CodeProbe createProbe(CodeBasis basis);
+    CodeProbe createProbe();
 
     /**
      * The squared distances from a query to a region.
@@ -82,8 +81,8 @@ sealed interface QueryShape extends ExactRows.AxisTerm {
         }
 
         @Override
-        public CodeProbe createProbe(CodeBasis basis) {
-            return CodeProbe.createForVector(basis, vector);
+        public CodeProbe createProbe() {
+            return CodeProbe.createForVector(vector);
         }
     }
 
@@ -137,8 +136,8 @@ sealed interface QueryShape extends ExactRows.AxisTerm {
         }
 
         @Override
-        public CodeProbe createProbe(CodeBasis basis) {
-            return CodeProbe.createForBox(basis, box.lower(), box.upper());
+        public CodeProbe createProbe() {
+            return CodeProbe.createForBox(box.lower(), box.upper());
         }
     }
 }

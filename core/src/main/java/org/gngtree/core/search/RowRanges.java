@@ -1,7 +1,6 @@
 package org.gngtree.core.search;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.filter.SplitPlanes;
@@ -13,17 +12,23 @@ import org.gngtree.core.shard.PlaneTree;
  * bound, because the limit of a kNN query may fall before the range is scanned.
  */
 final class RowRanges {
-    private static final int INITIAL_CAPACITY = 16;
+
+    private static final int INITIAL_CAPACITY = 2;
 
     private final SubtreeVisit visit;
     private final QueryShape shape;
+
     private int[] firstRows = new int[INITIAL_CAPACITY];
     private int[] endRows = new int[INITIAL_CAPACITY];
     private double[] lowerBounds = new double[INITIAL_CAPACITY];
     private int rangeCount;
 
-    /** Selects the rows of {@code visit} that can be within {@code limit}. */
-    RowRanges(SubtreeVisit visit, QueryShape shape, double limit) {
+    /** Selects the rows of {@code visit} that can be within {@code limit}.
+     *
+     * @param isShared whether many tasks scan the subtree. Its codes are then in the cache, and cost less than its planes.
+     */
+    RowRanges(SubtreeVisit visit, QueryShape shape, double limit, boolean isShared) {
+
         this.visit = visit;
         this.shape = shape;
         double lowerBound = Math.max(
@@ -32,6 +37,7 @@ final class RowRanges {
         PlaneTree tree = visit.subtree().getPlaneTree();
         // A box reaches so far along an oblique normal that planes exclude little beside the hyperboxes of the leaves.
         if (tree == null
+                || isShared
                 || shape instanceof QueryShape.Box
                 || lowerBound > limit
                 || limit == Double.POSITIVE_INFINITY) {
@@ -85,16 +91,23 @@ final class RowRanges {
     }
 
     /** Returns the blocks of the codes of {@code segment} that have such a row. */
-    BitSet selectBlocks(IndexSegment segment, int firstRow, int endRow, double limit) {
-        BitSet blocks = new BitSet(CodeSegment.MAX_BLOCK_COUNT);
+    long[] selectBlocks(IndexSegment segment, int firstRow, int endRow, double limit) {
+        long[] blocks = new long[CodeSegment.MAX_BLOCK_COUNT / Long.SIZE];
         for (int range = findRange(firstRow); range < rangeCount && firstRows[range] < endRow; range++) {
             int start = segment.countCodesBefore(Math.max(firstRow, firstRows[range]));
             int end = segment.countCodesBefore(Math.min(endRow, endRows[range]));
             if (lowerBounds[range] <= limit && start < end) {
-                blocks.set(start / CodeSegment.BLOCK_ROW_COUNT, Math.ceilDiv(end, CodeSegment.BLOCK_ROW_COUNT));
+                setBits(blocks, start / CodeSegment.BLOCK_ROW_COUNT, Math.ceilDiv(end, CodeSegment.BLOCK_ROW_COUNT));
             }
         }
         return blocks;
+    }
+
+    private static void setBits(long[] words, int start, int end) {
+        for (int word = start / Long.SIZE; word * Long.SIZE < end; word++) {
+            words[word] |=
+                    -1L << Math.max(0, start - word * Long.SIZE) & -1L >>> Math.max(0, (word + 1) * Long.SIZE - end);
+        }
     }
 
     /** Returns the first range that ends after {@code row}. */

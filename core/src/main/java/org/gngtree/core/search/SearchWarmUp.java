@@ -101,7 +101,7 @@ final class SearchWarmUp {
     /** These calls take seconds until they are compiled, and milliseconds afterwards. */
     private void exerciseRareKernels(IndexSubtree subtree) {
         IndexSegment segment = subtree.getSegment(subtree.getSpan());
-        new SegmentScanner().exerciseKernels(Objects.requireNonNull(segment.getCodes()), KERNEL_CALL_COUNT);
+        SegmentScanner.exerciseKernels(Objects.requireNonNull(segment.getCodes()), KERNEL_CALL_COUNT);
         float[] vector = drawVector(0, false);
         QueryCells point = new QueryCells(DIMENSION);
         point.encodeQuery(new Hyperbox(vector, vector), subtree.getRoot().box(), subtree.getGrid());

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import org.gngtree.core.codes.SegmentScanner;
+import java.util.stream.Collectors;
 import org.gngtree.core.shard.IndexSubtree;
 
 /**
@@ -29,11 +29,14 @@ public final class SharedScan {
 
     private static final int CANDIDATES_PER_KNN_HIT = 8;
 
+    /** The tables of more tasks would leave the L2 cache between two segments, which costs more than reading the codes again. */
+    private static final int MAX_GROUP_TASK_COUNT = 256;
+
     private final List<QueryScanState> searches = new ArrayList<>();
     private final List<RowRequest> requests = new ArrayList<>();
     private final List<QueryScanState> requesters = new ArrayList<>();
     private final Queue<SubtreePass> pendingPasses = new ArrayDeque<>();
-    private final SegmentScanner codeScanner = new SegmentScanner();
+
     private boolean isRoundScanned;
 
     public SharedScan(List<ScopedQuery> tasks, CellStore cells) {
@@ -72,7 +75,11 @@ public final class SharedScan {
             return false;
         }
         if (pendingPasses.isEmpty()) {
-            pendingPasses.addAll(planPasses());
+            int groupCount = Math.ceilDiv(searches.size(), MAX_GROUP_TASK_COUNT);
+            for (int group = 0; group < groupCount; group++) {
+                pendingPasses.addAll(planPasses(searches.subList(
+                        group * searches.size() / groupCount, (group + 1) * searches.size() / groupCount)));
+            }
         }
         if (pendingPasses.isEmpty()) {
             boolean isPaused = searches.stream().anyMatch(QueryScanState::isPaused);
@@ -118,14 +125,23 @@ public final class SharedScan {
         }
     }
 
-    private List<SubtreePass> planPasses() {
+    private static List<SubtreePass> planPasses(List<QueryScanState> searches) {
         Map<IndexSubtree, SubtreePass> passes = new LinkedHashMap<>();
         for (QueryScanState search : searches) {
             for (SubtreeVisit visit : search.planPass()) {
-                passes.computeIfAbsent(visit.subtree(), subtree -> new SubtreePass(subtree, codeScanner))
-                        .addVisit(search, visit);
+                passes.computeIfAbsent(visit.subtree(), SubtreePass::new).addVisit(search, visit);
             }
         }
-        return List.copyOf(passes.values());
+        if (searches.size() == 1) {
+            return List.copyOf(passes.values());
+        }
+        // The order of one task's visits means little to the others, and each change of the codebook costs them new
+        // tables.
+        return passes.values().stream()
+                .collect(Collectors.groupingBy(SubtreePass::getCodebook, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 }

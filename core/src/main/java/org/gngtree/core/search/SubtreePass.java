@@ -3,12 +3,11 @@ package org.gngtree.core.search;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.gngtree.core.codes.CandidateSink;
 import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.codes.CodeSegment;
+import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.codes.SegmentScanner;
 import org.gngtree.core.shard.IndexSegment;
 import org.gngtree.core.shard.IndexSubtree;
@@ -16,21 +15,29 @@ import org.gngtree.core.shard.SegmentSpan;
 
 /** Scans one subtree in row order for all tasks that visit it, so that they share each pass over its codes. */
 final class SubtreePass {
+    /** With so many tasks, each pays only a small part of the cache misses. */
+    private static final int MIN_SHARED_TASK_COUNT = 8;
+
     private final IndexSubtree subtree;
-    private final SegmentScanner codeScanner;
-    private final Map<QueryScanState, SubtreeVisit> visits = new LinkedHashMap<>();
+
+    private final List<QueryScanState> searches = new ArrayList<>();
+    private final List<SubtreeVisit> visits = new ArrayList<>();
 
     /** The spans that are yet to be scanned, in row order. */
     private final Deque<PendingSpan> pendingSpans = new ArrayDeque<>();
 
-    SubtreePass(IndexSubtree subtree, SegmentScanner codeScanner) {
-        this.codeScanner = codeScanner;
+    SubtreePass(IndexSubtree subtree) {
         this.subtree = subtree;
     }
 
     /** Adds a visit of this subtree. A task has at most one. */
     void addVisit(QueryScanState search, SubtreeVisit visit) {
-        visits.put(search, visit);
+        searches.add(search);
+        visits.add(visit);
+    }
+
+    Codebook getCodebook() {
+        return subtree.getCodebook();
     }
 
     /** Scans at most one segment, and returns whether any span is left. All visits must have been added. */
@@ -38,7 +45,10 @@ final class SubtreePass {
         if (pendingSpans.isEmpty()) {
             // The planes are tested only now, with the limits that the earlier subtrees of the pass have lowered.
             List<VisitScanner> scanners = new ArrayList<>(visits.size());
-            visits.forEach((search, visit) -> scanners.add(new VisitScanner(search, visit)));
+            for (int index = 0; index < visits.size(); index++) {
+                scanners.add(new VisitScanner(
+                        searches.get(index), visits.get(index), visits.size() >= MIN_SHARED_TASK_COUNT));
+            }
             scanSpan(subtree.getSpan(), scanners);
         } else {
             PendingSpan next = pendingSpans.pop();
@@ -48,7 +58,7 @@ final class SubtreePass {
     }
 
     private void scanSpan(SegmentSpan span, List<VisitScanner> parentScanners) {
-        List<VisitScanner> accepted = new ArrayList<>();
+        List<VisitScanner> accepted = new ArrayList<>(parentScanners.size());
         for (VisitScanner scanner : parentScanners) {
             if (scanner.enterSpan(span)) {
                 accepted.add(scanner);
@@ -66,7 +76,9 @@ final class SubtreePass {
     }
 
     private void scanSegment(SegmentSpan span, IndexSegment segment, List<VisitScanner> accepted) {
-        accepted.forEach(scanner -> scanner.scanExactLeaves(segment));
+        if (!segment.getExactLeaves().isEmpty()) {
+            accepted.forEach(scanner -> scanner.scanExactLeaves(segment));
+        }
         CodeSegment codes = segment.getCodes();
         if (codes == null) {
             return;
@@ -81,7 +93,7 @@ final class SubtreePass {
             }
         }
         if (!probes.isEmpty()) {
-            codeScanner.scanRows(codes, 0, codes.getRowCount(), probes, sinks);
+            SegmentScanner.scanRows(codes, probes, sinks);
         }
     }
 

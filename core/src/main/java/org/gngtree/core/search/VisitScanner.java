@@ -1,6 +1,6 @@
 package org.gngtree.core.search;
 
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.core.cells.BoxFilter;
@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A row outside the {@link RowMask} must never reach the {@link CandidateSet}, where its upper bound would exclude true hits.
  */
 final class VisitScanner {
+    private static final long[] NO_BLOCKS = new long[CodeSegment.MAX_BLOCK_COUNT / Long.SIZE];
+
     private final QueryScanState search;
     private final QueryShape shape;
     private final CandidateSet candidates;
@@ -32,14 +34,15 @@ final class VisitScanner {
     private int spanFirstRow;
     private int spanEndRow;
 
-    VisitScanner(QueryScanState search, SubtreeVisit visit) {
+    /** See {@link RowRanges#RowRanges} for {@code isShared}. */
+    VisitScanner(QueryScanState search, SubtreeVisit visit, boolean isShared) {
         this.search = search;
         this.visit = visit;
         shape = search.getShape();
         candidates = search.getCandidates();
         subtree = visit.subtree();
         mask = search.findRowMask(visit.shard());
-        ranges = new RowRanges(visit, shape, candidates.getLimit());
+        ranges = new RowRanges(visit, shape, candidates.getLimit(), isShared);
     }
 
     /**
@@ -109,7 +112,7 @@ final class VisitScanner {
     }
 
     CodeProbe getProbe() {
-        return shape.createProbe(subtree.getCodebook().getBasis());
+        return search.getProbe();
     }
 
     void scanExactLeaves(IndexSegment segment) {
@@ -168,11 +171,11 @@ final class VisitScanner {
     CandidateSink createSink(IndexSegment segment) {
         int start = Math.max(spanFirstRow, visit.firstRow());
         int end = Math.min(spanEndRow, visit.endRow());
-        BitSet blocks = ranges.selectBlocks(segment, start, end, candidates.getLimit());
+        long[] blocks = ranges.selectBlocks(segment, start, end, candidates.getLimit());
         if (mask != null) {
             clearMaskedBlocks(mask, segment, blocks);
         }
-        if (blocks.isEmpty()) {
+        if (Arrays.equals(blocks, NO_BLOCKS)) {
             return null;
         }
         IndexNode scanned = visit.scannedNode();
@@ -182,20 +185,21 @@ final class VisitScanner {
         return new SegmentSink(segment, blocks, segment.countCodes(start, end) - scannedCount);
     }
 
-    private static void clearMaskedBlocks(RowMask mask, IndexSegment segment, BitSet blocks) {
+    private static void clearMaskedBlocks(RowMask mask, IndexSegment segment, long[] blocks) {
         int codeCount = Objects.requireNonNull(segment.getCodes()).getRowCount();
-        for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
+        for (int block = 0; block * CodeSegment.BLOCK_ROW_COUNT < codeCount; block++) {
             int firstCodeIndex = block * CodeSegment.BLOCK_ROW_COUNT;
             int lastCodeIndex = Math.min(codeCount, firstCodeIndex + CodeSegment.BLOCK_ROW_COUNT) - 1;
-            if (!mask.containsRows(segment.findRow(firstCodeIndex), segment.findRow(lastCodeIndex) + 1, 1)) {
-                blocks.clear(block);
+            if ((blocks[block / Long.SIZE] & 1L << block) != 0
+                    && !mask.containsRows(segment.findRow(firstCodeIndex), segment.findRow(lastCodeIndex) + 1, 1)) {
+                blocks[block / Long.SIZE] ^= 1L << block;
             }
         }
     }
 
     private final class SegmentSink implements CandidateSink {
         private final IndexSegment segment;
-        private final BitSet blocks;
+        private final long[] blocks;
 
         /** Keeps a row that is scanned for another task, or for a second time, out of the counts. */
         private int uncountedRowCount;
@@ -204,14 +208,14 @@ final class VisitScanner {
         private boolean isLeafInside;
         private boolean isLeafOutside;
 
-        SegmentSink(IndexSegment segment, BitSet blocks, int rowCount) {
+        SegmentSink(IndexSegment segment, long[] blocks, int rowCount) {
             this.blocks = blocks;
             this.segment = segment;
             uncountedRowCount = rowCount;
         }
 
         @Override
-        public BitSet getBlocks() {
+        public long[] getBlocks() {
             return blocks;
         }
 

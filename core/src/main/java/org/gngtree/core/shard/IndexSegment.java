@@ -5,9 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.codes.CodeSegment;
+import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.BoxColumns;
 import org.gngtree.core.filter.BoxGrid;
@@ -39,7 +39,7 @@ public final class IndexSegment {
     private final long exactLeafBytes;
 
     /** Reads the two frames of {@code span}. */
-    IndexSegment(SectionReader reader, CodeBasis basis, SegmentSpan span, BoxGrid grid) throws IOException {
+    IndexSegment(SectionReader reader, Codebook codebook, SegmentSpan span, BoxGrid grid) throws IOException {
         firstRow = span.firstRow();
         endRow = span.endRow();
         ByteBuffer leafBytes = Buffers.wrap(reader.readFrame());
@@ -55,13 +55,15 @@ public final class IndexSegment {
                 new BoxColumns(grid, codedLeaves.stream().map(IndexNode::box).toList());
         codePosition = reader.getPayloadPosition();
         byte[] codeBytes = reader.readFrame();
-        codes = codedLeaves.isEmpty() ? null : CodeSegment.fromBytes(basis, codeBytes);
+        codes = codedLeaves.isEmpty() ? null : CodeSegment.fromBytes(codebook, codeBytes);
         endRows = codedLeaves.stream().mapToInt(IndexNode::getEndRow).toArray();
         endCodeIndexes = codedLeaves.stream().mapToInt(IndexNode::rowCount).toArray();
         for (int leaf = 1; leaf < endCodeIndexes.length; leaf++) {
             endCodeIndexes[leaf] += endCodeIndexes[leaf - 1];
         }
-        exactLeafBytes = leafBytes.capacity() + exactLeaves.size() * estimateLeafOverheadBytes(basis.getDimension());
+        exactLeafBytes = leafBytes.capacity()
+                + exactLeaves.size()
+                        * estimateLeafOverheadBytes(codebook.getBasis().getDimension());
     }
 
     /** Returns the leaves that are stored exactly, in row order. The list must not be modified. */

@@ -44,7 +44,7 @@ public final class IndexSubtree {
         planeTree = PlaneTree.createTree(root);
         segmentStarts = span.streamSegments().mapToInt(SegmentSpan::firstRow).toArray();
         for (SegmentSpan segment : span.streamSegments().toList()) {
-            segments.add(new IndexSegment(reader, codebook.getBasis(), segment, grid));
+            segments.add(new IndexSegment(reader, codebook, segment, grid));
         }
         ids = new IdColumn(root, leadingIdBytes == null ? reader.readFrame() : leadingIdBytes);
         ByteBuffer ball = Buffers.wrap(reader.readFrame());

@@ -17,6 +17,7 @@ import org.gngtree.core.io.SectionWriter;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one subtree of an index file. */
 final class IndexSubtreeWriter {
@@ -33,6 +34,7 @@ final class IndexSubtreeWriter {
     private final Codebook codebook;
     private final RowSink leafSink;
     private final RowBlock leafRows;
+    private final RowBlock sortedRows;
     private Region region;
     private long rowChecksum;
 
@@ -43,7 +45,10 @@ final class IndexSubtreeWriter {
         this.leafSink = leafSink;
         leafRows = new RowBlock(subtree.rows().getDimension(), 0);
         region = createRegion(subtree);
-        rowOrder = subtree.rowOrder();
+        rowOrder = format == IndexFormat.MONOLITHIC
+                ? subtree.rowOrder()
+                : subtree.rowOrder().clone();
+        sortedRows = new RowBlock(subtree.rows().getDimension(), 0);
         root = convertNode(subtree.root());
         span = SegmentSpan.divideNode(root);
     }
@@ -114,26 +119,42 @@ final class IndexSubtreeWriter {
             }
         }
         writer.writeFrame(leafBytes.toByteArray());
-        SegmentEncoder encoder = codedRows.position() == 0
-                ? null
-                : new SegmentEncoder(
-                        codebook.getBasis(), subtree.rows(), Arrays.copyOf(codedRows.array(), codedRows.position()));
+        SegmentEncoder encoder =
+                codedRows.position() == 0 ? null : startEncoder(Arrays.copyOf(codedRows.array(), codedRows.position()));
         for (int index = 0; index < leaves.size(); index++) {
-            loadLeaf(leaves.get(index));
-            if (encoder != null && isCoded[index]) {
-                encoder.addRows(leafRows);
-            }
+            addLeaf(leaves.get(index), isCoded[index] ? encoder : null);
         }
         writer.writeFrame(encoder == null ? new byte[0] : encoder.getSegment().toBytes());
     }
 
-    /** Copies the rows of {@code leaf} to {@link #leafRows}, and applies all steps that do not depend on their encoding. */
-    private void loadLeaf(IndexNode leaf) throws IOException {
+    private SegmentEncoder startEncoder(int[] rowIndexes) {
+        return format == IndexFormat.MONOLITHIC
+                ? SegmentEncoder.startWithOwnGrid(codebook.getBasis(), subtree.rows(), rowIndexes)
+                : SegmentEncoder.startSegment(codebook, subtree.rows(), rowIndexes);
+    }
+
+    /** Passes the rows of {@code leaf} to all consumers. {@code encoder} is null if the leaf is stored exactly, and so stays in id order. */
+    private void addLeaf(IndexNode leaf, @Nullable SegmentEncoder encoder) throws IOException {
         leafRows.clear();
         Kernels.gatherRows(subtree.rows(), subtree.rowOrder(), leaf.firstRow(), leaf.getEndRow(), leafRows);
-        region = region.extendBall(leafRows);
-        rowChecksum += RowChecksum.sumRows(leafRows);
-        leafSink.addRows(leafRows);
+        RowBlock rows = encoder == null || format == IndexFormat.MONOLITHIC
+                ? leafRows
+                : reorderLeaf(leaf, encoder.sortRows(leafRows));
+        region = region.extendBall(rows);
+        rowChecksum += RowChecksum.sumRows(rows);
+        leafSink.addRows(rows);
+        if (encoder != null) {
+            encoder.addRows(rows);
+        }
+    }
+
+    private RowBlock reorderLeaf(IndexNode leaf, int[] order) {
+        for (int position = 0; position < order.length; position++) {
+            rowOrder[leaf.firstRow() + position] = subtree.rowOrder()[leaf.firstRow() + order[position]];
+        }
+        sortedRows.clear();
+        sortedRows.addRows(leafRows, order, 0, order.length);
+        return sortedRows;
     }
 
     private static byte[] encodeBall(Region region) {

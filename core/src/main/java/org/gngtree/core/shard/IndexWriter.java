@@ -38,7 +38,7 @@ public final class IndexWriter {
         writer = new SectionWriter(output, FORMAT.createHeader(instanceId));
     }
 
-    /** Returns the memory that {@link #write} takes beside {@code subtrees}: a copy of a leaf or of the basis sample, one encoded segment, and the row order. */
+    /** Returns the memory that {@link #write} takes beside {@code subtrees}: two copies of a leaf or one of the basis sample, one encoded segment, and the row order. */
     public static long estimateBufferBytes(List<Subtree> subtrees) {
         int dimension = subtrees.getFirst().rows().getDimension();
         int rowCount =
@@ -48,7 +48,9 @@ public final class IndexWriter {
                 .mapToInt(TreeNode::rowCount)
                 .max()
                 .orElseThrow();
-        long copiedRowCount = Math.max(maxLeafSize, Math.min(rowCount, ShardContent.SAMPLE_ROW_COUNT));
+        long copiedRowCount = Math.max(
+                2L * Math.min(maxLeafSize, CodeSegment.MAX_ROW_COUNT),
+                Math.min(rowCount, ShardContent.SAMPLE_ROW_COUNT));
         long segmentRowCount = Math.min(rowCount, CodeSegment.MAX_ROW_COUNT);
         return copiedRowCount * (Long.BYTES + (long) dimension * Float.BYTES)
                 + segmentRowCount * dimension * ENCODED_BYTES_PER_VALUE

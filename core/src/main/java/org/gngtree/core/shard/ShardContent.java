@@ -1,8 +1,8 @@
 package org.gngtree.core.shard;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.tree.Subtree;
@@ -16,11 +16,33 @@ import org.gngtree.core.tree.TreeNode;
 public record ShardContent(
         IndexFormat format, List<Subtree> subtrees, List<Codebook> codebooks, ColumnEncoder columnEncoder) {
     static final int SAMPLE_ROW_COUNT = 2048;
+    private static final int GRID_SAMPLE_ROW_COUNT = 512;
+
+    /** A codebook takes the space of 360 codes, and twice that in memory. The segments of smaller subtrees can still have their own grids. */
+    private static final int MIN_GRID_ROW_COUNT = 8192;
 
     /** Trains the codebooks of at least one subtree. */
     public static ShardContent create(IndexFormat format, List<Subtree> subtrees, ColumnEncoder columnEncoder) {
-        return new ShardContent(
-                format, subtrees, Collections.nCopies(subtrees.size(), trainCodebook(subtrees)), columnEncoder);
+        return new ShardContent(format, subtrees, trainCodebooks(subtrees), columnEncoder);
+    }
+
+    /**
+     * Returns one codebook for each subtree. They share one, because a probe fills new tables for each. Only a subtree for which that is too coarse
+     * gets another grid.
+     */
+    public static List<Codebook> trainCodebooks(List<Subtree> subtrees) {
+        Codebook common = trainCodebook(subtrees);
+        List<Codebook> codebooks = new ArrayList<>();
+        for (Subtree subtree : subtrees) {
+            RowBlock sample = subtree.sampleRows(subtree.root(), CodeSegment.BLOCK_ROW_COUNT);
+            boolean isShared = subtree.root().rowCount() < MIN_GRID_ROW_COUNT || common.fitsRows(sample);
+            codebooks.add(
+                    isShared
+                            ? common
+                            : Codebook.fitGrid(
+                                    common.getBasis(), subtree.sampleRows(subtree.root(), GRID_SAMPLE_ROW_COUNT)));
+        }
+        return codebooks;
     }
 
     /** Trains one codebook for {@code subtrees}, on a sample of each in proportion to its rows. */

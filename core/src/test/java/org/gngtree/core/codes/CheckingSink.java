@@ -17,6 +17,7 @@ final class CheckingSink implements CandidateSink {
     private final int k;
     private final PriorityQueue<Double> upperBounds = new PriorityQueue<>(Comparator.reverseOrder());
     private final BitSet offeredRows = new BitSet();
+    private final BitSet retainedRows = new BitSet();
     private double limit;
 
     private CheckingSink(CodeProbe probe, double[] distances, int k, double limit) {
@@ -27,21 +28,21 @@ final class CheckingSink implements CandidateSink {
     }
 
     /** The limit is the k-th smallest upper bound so far. */
-    static CheckingSink createForNearest(CodeBasis basis, RowBlock rows, float[] vector, int k) {
+    static CheckingSink createForNearest(RowBlock rows, float[] vector, int k) {
         return new CheckingSink(
-                CodeProbe.createForVector(basis, vector), measureRows(rows, vector), k, Double.POSITIVE_INFINITY);
+                CodeProbe.createForVector(vector), measureRows(rows, vector), k, Double.POSITIVE_INFINITY);
     }
 
     /** The limit is exactly the distance of the k-th nearest row. */
-    static CheckingSink createForRadius(CodeBasis basis, RowBlock rows, float[] vector, int k) {
+    static CheckingSink createForRadius(RowBlock rows, float[] vector, int k) {
         double[] distances = measureRows(rows, vector);
         double[] sortedDistances = distances.clone();
         Arrays.sort(sortedDistances);
         return new CheckingSink(
-                CodeProbe.createForVector(basis, vector), distances, Integer.MAX_VALUE, sortedDistances[k - 1]);
+                CodeProbe.createForVector(vector), distances, Integer.MAX_VALUE, sortedDistances[k - 1]);
     }
 
-    static CheckingSink createForBox(CodeBasis basis, RowBlock rows, float[] lower, float[] upper) {
+    static CheckingSink createForBox(RowBlock rows, float[] lower, float[] upper) {
         double[] distances = new double[rows.getRowCount()];
         for (int index = 0; index < distances.length * lower.length; index++) {
             float value = rows.getValues()[index];
@@ -49,21 +50,12 @@ final class CheckingSink implements CandidateSink {
                 distances[index / lower.length] = Double.POSITIVE_INFINITY;
             }
         }
-        return new CheckingSink(CodeProbe.createForBox(basis, lower, upper), distances, Integer.MAX_VALUE, 0);
+        return new CheckingSink(CodeProbe.createForBox(lower, upper), distances, Integer.MAX_VALUE, 0);
     }
 
     static void checkScan(CodeSegment segment, int firstRow, int endRow, List<CheckingSink> sinks) {
-        checkScan(new SegmentScanner(), segment, firstRow, endRow, sinks);
-    }
-
-    static void checkScan(
-            SegmentScanner scanner, CodeSegment segment, int firstRow, int endRow, List<CheckingSink> sinks) {
-        scanner.scanRows(
-                segment,
-                firstRow,
-                endRow,
-                sinks.stream().map(sink -> sink.probe).toList(),
-                sinks);
+        sinks.forEach(sink -> sink.retainedRows.set(firstRow, endRow));
+        SegmentScanner.scanRows(segment, sinks.stream().map(sink -> sink.probe).toList(), sinks);
         for (CheckingSink sink : sinks) {
             for (int row = 0; row < sink.distances.length; row++) {
                 boolean isInRange = row >= firstRow && row < endRow;
@@ -85,10 +77,21 @@ final class CheckingSink implements CandidateSink {
     }
 
     @Override
-    public BitSet getBlocks() {
+    public long[] getBlocks() {
         BitSet blocks = new BitSet();
         blocks.set(0, Math.ceilDiv(distances.length, CodeSegment.BLOCK_ROW_COUNT));
-        return blocks;
+        return blocks.toLongArray();
+    }
+
+    @Override
+    public long retainRows(int firstRow, long rows) {
+        return rows
+                & Arrays.copyOf(retainedRows.get(firstRow, firstRow + Long.SIZE).toLongArray(), 1)[0];
+    }
+
+    /** Returns a sink for other {@code rows} with the same probe, and so with its tables, and with the present limit. */
+    CheckingSink continueWithRows(RowBlock rows) {
+        return new CheckingSink(probe, measureRows(rows, probe.lower), Integer.MAX_VALUE, limit);
     }
 
     @Override

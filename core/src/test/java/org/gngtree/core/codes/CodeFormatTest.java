@@ -30,7 +30,7 @@ class CodeFormatTest {
 
     @Test
     void errorsAreRoundedUp() {
-        CodeSegment segment = new CodeSegment(SEGMENT.codebook, 1);
+        CodeSegment segment = new CodeSegment(SEGMENT.codebook, false, 1);
         for (float error = 0x1p-20f; error < 100; error *= 1.01f) {
             segment.setError(0, error);
             assertThat(segment.getError(0)).isGreaterThan(error);
@@ -50,7 +50,7 @@ class CodeFormatTest {
     void aMalformedSegmentIsRejected(int offset, int value, String expectedMessage) {
         byte[] bytes = replaceInt(SEGMENT.toBytes(), offset, value);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> CodeSegment.fromBytes(BASIS, bytes))
+                .isThrownBy(() -> CodeSegment.fromBytes(Codebook.wrapBasis(BASIS), bytes))
                 .withMessageContaining(expectedMessage);
     }
 
@@ -67,7 +67,7 @@ class CodeFormatTest {
     void truncatedHeadersAreRejected() {
         byte[] bytes = Arrays.copyOf(SEGMENT.toBytes(), 3);
         assertThatIllegalArgumentException().isThrownBy(() -> CodeBasis.fromBytes(bytes));
-        assertThatIllegalArgumentException().isThrownBy(() -> CodeSegment.fromBytes(BASIS, bytes));
+        assertThatIllegalArgumentException().isThrownBy(() -> CodeSegment.fromBytes(Codebook.wrapBasis(BASIS), bytes));
     }
 
     private static byte[] replaceInt(byte[] bytes, int offset, int value) {

@@ -39,29 +39,71 @@ public class CodeSoundnessTest {
         checkCellEdges(new SplittableRandom(dimension), dimension);
     }
 
+    /** A kept codebook meets rows of any other offset and scale, and a probe's tables serve several segments and codebooks in turn. */
+    @ParameterizedTest
+    @EnumSource
+    void boundsHoldWithACodebookOfOtherRows(InputKind kind) {
+        SplittableRandom random = new SplittableRandom(kind.ordinal());
+        for (int dimension : new int[] {1, 17, 64, 130}) {
+            RowBlock rows = RowBlock.wrap(dimension, 0, kind.generateValues(random, 2100, dimension));
+            RowBlock otherRows = RowBlock.wrap(dimension, 0, kind.generateValues(random, 100, dimension));
+            List<CheckingSink> sinks = List.of();
+            for (InputKind trainingKind : InputKind.values()) {
+                Codebook codebook = Codebook.trainCodebook(
+                        RowBlock.wrap(dimension, 0, trainingKind.generateValues(random, 100, dimension)));
+                CodeSegment segment = encodeWithCodebook(codebook, rows);
+                CheckingSink.checkScan(
+                        segment,
+                        0,
+                        2100,
+                        sinks.stream().map(sink -> sink.continueWithRows(rows)).toList());
+                QueryGenerator generator = new QueryGenerator(random, kind, rows);
+                Query.Box box = generator.generateBox(-1, 1);
+                CheckingSink.checkScan(
+                        segment, 0, 2100, List.of(CheckingSink.createForBox(rows, box.lower(), box.upper())));
+                sinks = List.of(
+                        CheckingSink.createForNearest(rows, generator.generateVector(), 10),
+                        CheckingSink.createForRadius(rows, generator.generateVector(), 100));
+                CheckingSink.checkScan(segment, 0, 2100, sinks);
+                CheckingSink.checkScan(
+                        encodeWithCodebook(codebook, otherRows),
+                        0,
+                        100,
+                        sinks.stream()
+                                .map(sink -> sink.continueWithRows(otherRows))
+                                .toList());
+            }
+        }
+    }
+
+    private static CodeSegment encodeWithCodebook(Codebook codebook, RowBlock rows) {
+        SegmentEncoder encoder = new SegmentEncoder(new CodeSegment(codebook, true, rows.getRowCount()));
+        encoder.addRows(rows);
+        return CodeSegment.fromBytes(codebook, encoder.getSegment().toBytes());
+    }
+
     @Test
     void probesOfSeveralPassesAreAllScanned() {
         RowBlock rows = RowBlock.wrap(512, 0, InputKind.CLUSTERS.generateValues(new SplittableRandom(1), 1100, 512));
         CodeBasis basis = CodeBasis.trainBasis(rows);
         List<CheckingSink> sinks = IntStream.range(0, 70)
-                .mapToObj(row -> CheckingSink.createForNearest(basis, rows, copyRow(rows, row), 3))
+                .mapToObj(row -> CheckingSink.createForNearest(rows, copyRow(rows, row), 3))
                 .toList();
         CheckingSink.checkScan(CodeSegment.encodeRows(basis, rows), 0, rows.getRowCount(), sinks);
     }
 
-    /** A scanner that took the columns of a resident segment for its buffer would overwrite them with the next page that it reads. */
+    /** The pooled buffers keep the codes of the previous scan. */
     @ParameterizedTest
     @ValueSource(ints = {15, 16, 64, 129})
-    void oneScannerAlternatesBetweenResidentAndPagedOutSegments(int dimension) {
+    void scansAlternateBetweenResidentAndPagedOutSegments(int dimension) {
         SplittableRandom random = new SplittableRandom(dimension);
-        SegmentScanner scanner = new SegmentScanner();
         List<Runnable> scans = new ArrayList<>();
         for (int variant = 0; variant < 3; variant++) {
             RowBlock rows = RowBlock.wrap(dimension, 0, InputKind.CLUSTERS.generateValues(random, 2100, dimension));
             CodeBasis basis = CodeBasis.trainBasis(rows);
             CodeSegment encoded = CodeSegment.encodeRows(basis, rows);
             byte[] bytes = encoded.toBytes();
-            CodeSegment segment = variant == 0 ? encoded : CodeSegment.fromBytes(basis, bytes);
+            CodeSegment segment = variant == 0 ? encoded : CodeSegment.fromBytes(Codebook.wrapBasis(basis), bytes);
             if (variant == 2) {
                 segment.pageOutColumns(
                         reader -> assertThatCode(() -> reader.readFrom(new ArrayByteSource(bytes)))
@@ -69,12 +111,11 @@ public class CodeSoundnessTest {
                         0);
             }
             scans.add(() -> CheckingSink.checkScan(
-                    scanner,
                     segment,
                     0,
                     rows.getRowCount(),
                     List.of(CheckingSink.createForRadius(
-                            basis, rows, copyRow(rows, random.nextInt(rows.getRowCount())), 20))));
+                            rows, copyRow(rows, random.nextInt(rows.getRowCount())), 20))));
         }
         for (Runnable first : scans) {
             for (Runnable second : scans) {
@@ -116,7 +157,7 @@ public class CodeSoundnessTest {
                 0,
                 rows.getRowCount(),
                 vectors.stream()
-                        .map(vector -> CheckingSink.createForRadius(basis, rows, vector, 1))
+                        .map(vector -> CheckingSink.createForRadius(rows, vector, 1))
                         .toList());
     }
 
@@ -134,13 +175,13 @@ public class CodeSoundnessTest {
         for (int index = 0; index < 6; index++) {
             int k = random.nextInt(1, Math.min(rowCount, 20) + 1);
             Query.Box box = generator.generateBox(-1, 1);
-            sinks.add(CheckingSink.createForNearest(basis, rows, generator.generateVector(), k));
-            sinks.add(CheckingSink.createForRadius(basis, rows, generator.generateVector(), k));
-            sinks.add(CheckingSink.createForBox(basis, rows, box.lower(), box.upper()));
+            sinks.add(CheckingSink.createForNearest(rows, generator.generateVector(), k));
+            sinks.add(CheckingSink.createForRadius(rows, generator.generateVector(), k));
+            sinks.add(CheckingSink.createForBox(rows, box.lower(), box.upper()));
         }
         int firstRow = random.nextBoolean() ? 0 : random.nextInt(rowCount);
         int endRow = random.nextBoolean() ? rowCount : random.nextInt(firstRow, rowCount + 1);
-        CodeSegment segment = CodeSegment.fromBytes(basis, bytes);
+        CodeSegment segment = CodeSegment.fromBytes(Codebook.wrapBasis(basis), bytes);
         assertThat(segment.toBytes()).isEqualTo(bytes);
         CheckingSink.checkScan(segment, firstRow, endRow, sinks);
         return bytes;

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
@@ -114,10 +115,13 @@ class IndexFileTest {
         ShardIndex index = TestSearch.openFile(file);
         assertThat(file.length).isLessThanOrEqualTo(60 * rowCount);
         assertThat(index.getMemoryBytes()).isLessThanOrEqualTo(file.length + file.length / 4);
-        assertThat(index.getIds(0, rowCount))
-                .isEqualTo(Arrays.stream(subtrees.getFirst().rowOrder())
-                        .mapToLong(row -> ids[row])
-                        .toArray());
+        LongStream.Builder expectedIds = LongStream.builder();
+        TestIndex.streamRows(
+                TestIndex.createContent(subtrees),
+                rows -> Arrays.stream(rows.getIds(), 0, rows.getRowCount()).forEach(expectedIds));
+        assertThat(index.getIds(0, rowCount)).isEqualTo(expectedIds.build().toArray());
+        assertThat(LongStream.of(index.getIds(0, rowCount)).sorted().toArray())
+                .isEqualTo(LongStream.of(ids).limit(rowCount).sorted().toArray());
     }
 
     @ParameterizedTest
