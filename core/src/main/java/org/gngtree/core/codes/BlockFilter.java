@@ -4,19 +4,28 @@ import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
 
 /**
  * Excludes whole blocks of a segment for one probe: by their boxes, and then by the coarse one of the {@link NibblePlanes}. A coarse entry is
- * the minimum of the entries that it replaces, so it needs no further rounding margin.
+ * the minimum of the entries that it replaces, so it needs no further rounding margin. Not thread-safe.
  */
 final class BlockFilter {
     private static final ScanKernels KERNELS = ScanKernels.SELECTED;
 
-    private BlockFilter() {}
+    /** While the nibbles do not pay, they are tested on one in this many vectors of blocks. */
+    private static final int SAMPLE_INTERVAL = 16;
+
+    /** Bounds the blocks after which a change of the nibbles' effect is noticed. */
+    private static final int MAX_BALANCE = 256;
+
+    /** The blocks that nibbles have excluded minus those that they have kept. Reading them costs half as much as reading a block. */
+    private int nibbleBalance;
+
+    private int skippedCount;
 
     /**
      * Clears the bits of {@code blockMask} whose blocks have no row that passes {@code filter}, and returns how many blocks passed by their boxes.
      *
      * @param usesNibbles saves memory traffic, which is of no use if other probes load the blocks anyway
      */
-    static int filterBlocks(CodeSegment segment, TableFilter filter, long[] blockMask, boolean usesNibbles) {
+    int filterBlocks(CodeSegment segment, TableFilter filter, long[] blockMask, boolean usesNibbles) {
         int passedCount = 0;
         for (int firstBlock = 0; firstBlock < segment.blockCount; firstBlock += SLICE_ROW_COUNT) {
             int shift = firstBlock % Long.SIZE;
@@ -24,11 +33,16 @@ final class BlockFilter {
             if (selected != 0) {
                 long kept = selected & KERNELS.selectBoxes(segment, firstBlock, filter);
                 passedCount += Long.bitCount(kept);
-                if (usesNibbles && kept != 0) {
+                if (usesNibbles && kept != 0 && (nibbleBalance >= 0 || ++skippedCount % SAMPLE_INTERVAL == 0)) {
                     // A block whose centre is within the radius would pass by its nibbles too, and then be scanned
                     // twice.
                     long near = kept & KERNELS.selectCentres(segment, firstBlock, filter);
-                    kept = near | scanNibbles(segment, filter, firstBlock, kept & ~near);
+                    long far = scanNibbles(segment, filter, firstBlock, kept & ~near);
+                    nibbleBalance = Math.clamp(
+                            (long) nibbleBalance + Long.bitCount(kept & ~near) - 2L * Long.bitCount(far),
+                            -Long.SIZE,
+                            MAX_BALANCE);
+                    kept = near | far;
                 }
                 blockMask[firstBlock / Long.SIZE] ^= (selected ^ kept) << shift;
             }

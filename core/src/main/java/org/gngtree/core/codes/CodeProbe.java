@@ -12,6 +12,7 @@ public final class CodeProbe {
 
     final float[] upper;
     final boolean isBox;
+    final BlockFilter blockFilter = new BlockFilter();
     private @Nullable TableFilter filter;
 
     private CodeProbe(float[] lower, float[] upper, boolean isBox) {

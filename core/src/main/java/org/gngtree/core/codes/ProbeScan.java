@@ -13,6 +13,7 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
     final CodeSegment segment;
     final CandidateSink sink;
     final TableFilter filter;
+    private final BlockFilter blockFilter;
     private final long[] blockMask;
 
     ProbeScan(TileReader tile, CodeProbe probe, CandidateSink sink) {
@@ -20,6 +21,7 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
         this.sink = sink;
         segment = tile.getSegment();
         filter = probe.selectCodebook(segment.codebook);
+        blockFilter = probe.blockFilter;
         blockMask = sink.getBlocks();
     }
 
@@ -33,7 +35,7 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
     final long filterBlocks(boolean usesNibbles) {
         filter.setRadius(getRadius());
         int blockCount = filter.isBounded()
-                ? BlockFilter.filterBlocks(segment, filter, blockMask, usesNibbles)
+                ? blockFilter.filterBlocks(segment, filter, blockMask, usesNibbles)
                 : BitSet.valueOf(blockMask).cardinality();
         sink.countScannedRows(blockCount * BLOCK_ROW_COUNT);
         long tiles = 0;

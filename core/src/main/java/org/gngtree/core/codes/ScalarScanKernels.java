@@ -139,15 +139,10 @@ final class ScalarScanKernels implements ScanKernels {
     }
 
     @Override
-    public void copyBlock(byte[] columns, int columnOffset, MemorySegment buffer, int offset) {
-        MemorySegment.copy(columns, columnOffset, buffer, ValueLayout.JAVA_BYTE, offset, CodeSegment.FULL_BLOCK_SIZE);
-    }
-
-    @Override
     public void joinBlock(NibblePlanes planes, int block, MemorySegment buffer, int offset) {
         byte[] columns = new byte[CodeSegment.FULL_BLOCK_SIZE];
         planes.joinBlock(block, columns, 0);
-        copyBlock(columns, 0, buffer, offset);
+        MemorySegment.copy(columns, 0, buffer, ValueLayout.JAVA_BYTE, offset, columns.length);
     }
 
     @Override

@@ -47,9 +47,6 @@ interface ScanKernels {
     /** Returns the mask of the sums that are at most {@code threshold}, in one vector from {@code offset}. */
     long selectSums(MemorySegment buffer, int offset, int threshold);
 
-    /** Copies 16 columns. */
-    void copyBlock(byte[] columns, int columnOffset, MemorySegment buffer, int offset);
-
     /** See {@link NibblePlanes#joinBlock}. */
     void joinBlock(NibblePlanes planes, int block, MemorySegment buffer, int offset);
 

@@ -352,15 +352,8 @@ final class SimdScanKernels implements ScanKernels {
     }
 
     @Override
-    public void copyBlock(byte[] columns, int columnOffset, MemorySegment buffer, int offset) {
-        for (int index = 0; index < CodeSegment.FULL_BLOCK_SIZE; index += BYTE_COUNT) {
-            ByteVector.fromArray(BYTES, columns, columnOffset + index)
-                    .intoMemorySegment(buffer, (long) offset + index, ORDER);
-        }
-    }
-
-    @Override
     public void joinBlock(NibblePlanes planes, int block, MemorySegment buffer, int offset) {
+        MemorySegment target = buffer.asSlice(offset, CodeSegment.FULL_BLOCK_SIZE);
         IntVector mask = IntVector.broadcast(INTS, (int) NibblePlanes.LOW_NIBBLES);
         for (int index = 0; index < NibblePlanes.BLOCK_SIZE; index += BYTE_COUNT) {
             int source = block * NibblePlanes.BLOCK_SIZE + index;
@@ -370,10 +363,10 @@ final class SimdScanKernels implements ScanKernels {
             IntVector difference = coarse.lanewise(LSHR, 4).lanewise(XOR, fine).and(mask);
             coarse.lanewise(XOR, difference.lanewise(LSHL, 4))
                     .reinterpretAsBytes()
-                    .intoMemorySegment(buffer, (long) offset + index, ORDER);
+                    .intoMemorySegment(target, index, ORDER);
             fine.lanewise(XOR, difference)
                     .reinterpretAsBytes()
-                    .intoMemorySegment(buffer, (long) offset + NibblePlanes.BLOCK_SIZE + index, ORDER);
+                    .intoMemorySegment(target, (long) NibblePlanes.BLOCK_SIZE + index, ORDER);
         }
     }
 

@@ -142,10 +142,9 @@ final class TileReader implements AutoCloseable {
         if (stage == 0 && planes != null) {
             ScanKernels.SELECTED.joinBlock(planes, firstBlock + block, buffer, getOffset(stage, block));
         } else {
-            ScanKernels.SELECTED.copyBlock(
+            copyBlock(
                     store.columns()[stage],
                     (firstBlock + block) * getSegment().getBlockSize(stage),
-                    buffer,
                     getOffset(stage, block));
         }
     }
@@ -153,10 +152,13 @@ final class TileReader implements AutoCloseable {
     private void loadPage(ColumnStore.InFile file, int stage, int firstBlockInTile) {
         file.readPage((firstBlock + firstBlockInTile) / RUN_BLOCK_COUNT * loadedSlices.length + stage, page);
         for (int index = 0; index < RUN_BLOCK_COUNT; index++) {
-            ScanKernels.SELECTED.copyBlock(
-                    page, index * getSegment().getBlockSize(stage), buffer, getOffset(stage, firstBlockInTile + index));
+            copyBlock(page, index * getSegment().getBlockSize(stage), getOffset(stage, firstBlockInTile + index));
             loadedSlices[stage] |= getSlicesOfBlock(firstBlockInTile + index);
         }
+    }
+
+    private void copyBlock(byte[] columns, int columnOffset, int offset) {
+        MemorySegment.copy(columns, columnOffset, buffer, ValueLayout.JAVA_BYTE, offset, FULL_BLOCK_SIZE);
     }
 
     /** Returns the grid positions of the centres of a row's cells, in a buffer that the next call overwrites. */
