@@ -86,7 +86,8 @@ final class RowSorter {
             int bits = Float.floatToRawIntBits(points[row * STAGE_AXIS_COUNT + axis]);
             // Inverting the magnitude of a negative value makes the bits ascend with the value. The shift keeps
             // differences of keys from overflowing.
-            keys[position] = (long) (bits ^ (bits >> (Integer.SIZE - 1) >>> 1)) >> 1 << Integer.SIZE | row;
+            int sortableBits = bits ^ ((bits >> (Integer.SIZE - 1)) & Integer.MAX_VALUE);
+            keys[position] = ((long) (sortableBits >> 1) << Integer.SIZE) | row;
         }
     }
 
@@ -104,7 +105,7 @@ final class RowSorter {
 
     /** Partitions around a pseudo-random key, without a branch on the data, and returns its position. */
     private int partitionKeys(int low, int high) {
-        int pivotPosition = low + (int) ((Hashes.combine(low, high) >>> Integer.SIZE) * (high - low) >>> Integer.SIZE);
+        int pivotPosition = low + (int) Math.unsignedMultiplyHigh(Hashes.combine(low, high), high - low);
         long pivot = keys[pivotPosition];
         keys[pivotPosition] = keys[high - 1];
         int split = low;

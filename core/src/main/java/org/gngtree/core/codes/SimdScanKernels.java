@@ -1,5 +1,6 @@
 package org.gngtree.core.codes;
 
+import static jdk.incubator.vector.ByteVector.fromMemorySegment;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
@@ -270,66 +271,50 @@ final class SimdScanKernels implements ScanKernels {
             MemorySegment codes = buffer.asSlice(
                     stageOffset + (row >>> 6) * CodeSegment.FULL_BLOCK_SIZE + (row & (BLOCK_ROW_COUNT - 1)),
                     COLUMN_SPAN);
-            ByteVector even =
-                    ByteVector.fromMemorySegment(BYTES, codes, 0, ORDER).selectFrom(table0);
-            ByteVector odd = ByteVector.fromMemorySegment(BYTES, codes, COLUMN_SIZE, ORDER)
-                    .selectFrom(table1);
+            ByteVector even = fromMemorySegment(BYTES, codes, 0, ORDER).selectFrom(table0);
+            ByteVector odd = fromMemorySegment(BYTES, codes, COLUMN_SIZE, ORDER).selectFrom(table1);
             even = even.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 2 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table2));
+                    fromMemorySegment(BYTES, codes, 2 * COLUMN_SIZE, ORDER).selectFrom(table2));
             odd = odd.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 3 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table3));
+                    fromMemorySegment(BYTES, codes, 3 * COLUMN_SIZE, ORDER).selectFrom(table3));
             even = even.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 4 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table4));
+                    fromMemorySegment(BYTES, codes, 4 * COLUMN_SIZE, ORDER).selectFrom(table4));
             odd = odd.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 5 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table5));
+                    fromMemorySegment(BYTES, codes, 5 * COLUMN_SIZE, ORDER).selectFrom(table5));
             even = even.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 6 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table6));
+                    fromMemorySegment(BYTES, codes, 6 * COLUMN_SIZE, ORDER).selectFrom(table6));
             odd = odd.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 7 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table7));
+                    fromMemorySegment(BYTES, codes, 7 * COLUMN_SIZE, ORDER).selectFrom(table7));
             even = even.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 8 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table8));
+                    fromMemorySegment(BYTES, codes, 8 * COLUMN_SIZE, ORDER).selectFrom(table8));
             odd = odd.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 9 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table9));
+                    fromMemorySegment(BYTES, codes, 9 * COLUMN_SIZE, ORDER).selectFrom(table9));
             even = even.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 10 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table10));
+                    fromMemorySegment(BYTES, codes, 10 * COLUMN_SIZE, ORDER).selectFrom(table10));
             odd = odd.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 11 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table11));
+                    fromMemorySegment(BYTES, codes, 11 * COLUMN_SIZE, ORDER).selectFrom(table11));
             even = even.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 12 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table12));
+                    fromMemorySegment(BYTES, codes, 12 * COLUMN_SIZE, ORDER).selectFrom(table12));
             odd = odd.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 13 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table13));
+                    fromMemorySegment(BYTES, codes, 13 * COLUMN_SIZE, ORDER).selectFrom(table13));
             even = even.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 14 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table14));
+                    fromMemorySegment(BYTES, codes, 14 * COLUMN_SIZE, ORDER).selectFrom(table14));
             odd = odd.lanewise(
                     SUADD,
-                    ByteVector.fromMemorySegment(BYTES, codes, 15 * COLUMN_SIZE, ORDER)
-                            .selectFrom(table15));
+                    fromMemorySegment(BYTES, codes, 15 * COLUMN_SIZE, ORDER).selectFrom(table15));
             ByteVector sum = even.lanewise(SUADD, odd)
                     .reinterpretAsInts()
                     .lanewise(LSHR, shift)

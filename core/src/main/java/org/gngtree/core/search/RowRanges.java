@@ -105,8 +105,8 @@ final class RowRanges {
 
     private static void setBits(long[] words, int start, int end) {
         for (int word = start / Long.SIZE; word * Long.SIZE < end; word++) {
-            words[word] |=
-                    -1L << Math.max(0, start - word * Long.SIZE) & -1L >>> Math.max(0, (word + 1) * Long.SIZE - end);
+            words[word] |= (-1L << Math.max(0, start - word * Long.SIZE))
+                    & (-1L >>> Math.max(0, (word + 1) * Long.SIZE - end));
         }
     }
 

@@ -190,7 +190,7 @@ final class VisitScanner {
         for (int block = 0; block * CodeSegment.BLOCK_ROW_COUNT < codeCount; block++) {
             int firstCodeIndex = block * CodeSegment.BLOCK_ROW_COUNT;
             int lastCodeIndex = Math.min(codeCount, firstCodeIndex + CodeSegment.BLOCK_ROW_COUNT) - 1;
-            if ((blocks[block / Long.SIZE] & 1L << block) != 0
+            if ((blocks[block / Long.SIZE] & (1L << block)) != 0
                     && !mask.containsRows(segment.findRow(firstCodeIndex), segment.findRow(lastCodeIndex) + 1, 1)) {
                 blocks[block / Long.SIZE] ^= 1L << block;
             }
