@@ -26,6 +26,8 @@ class SimulationTest {
                 .contains(
                         "answers checked",
                         "labelled answers checked",
+                        "filtered answers checked",
+                        "imports with attributes",
                         "candidate lists checked",
                         "file removals",
                         "scheduled builds",

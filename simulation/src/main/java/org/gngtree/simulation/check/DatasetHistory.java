@@ -232,8 +232,11 @@ public final class DatasetHistory {
             return;
         }
         checkAnswerRevision(recorded.source, recorded.answer, input.findRevision(build.rowCount()));
-        List<ReferenceScan.Hit> expected =
-                ReferenceScan.scanRows(input.getValues(), dimension, input.listIds(build.rowCount()), recorded.request);
+        List<ReferenceScan.Hit> expected = ReferenceScan.scanRows(
+                input.getValues(),
+                dimension,
+                input.listIds(build.rowCount(), recorded.request.filter()),
+                recorded.request);
         List<ReferenceScan.Hit> actual = ReferenceScan.toHits(recorded.answer);
         trace.require(
                 expected.equals(actual),
@@ -241,6 +244,9 @@ public final class DatasetHistory {
                 () -> recorded.source + " returned " + actual.size() + " hits from version " + recorded.answer.version()
                         + " that differ from the " + expected.size() + " of a scan");
         trace.incrementCounter("answers checked");
+        if (recorded.request.filter() != null && !expected.isEmpty()) {
+            trace.incrementCounter("filtered answers checked");
+        }
         List<String> expectedLabels = input.listLabels(build.rowCount(), recorded.answer.ids());
         trace.require(
                 Objects.equals(expectedLabels, recorded.answer.labels()),

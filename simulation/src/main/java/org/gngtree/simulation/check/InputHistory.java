@@ -2,11 +2,13 @@ package org.gngtree.simulation.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.gngtree.api.Filter;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.simulation.runtime.Trace;
@@ -21,6 +23,9 @@ public final class InputHistory {
     private final String datasetName;
     private final int dimension;
     private final List<String> labels = new ArrayList<>();
+    private final BitSet labelledIds = new BitSet();
+    private final RowAttributes attributes =
+            new RowAttributes(id -> labelledIds.get((int) id) ? labels.get((int) id) : null);
     private final List<Long> rowCounts = new ArrayList<>(List.of(0L));
     private final List<List<ImportedFile>> snapshots = new ArrayList<>(List.of(List.of()));
     private final Map<Long, Long> revisionOffsetsByRange = new HashMap<>(Map.of(0L, 0L));
@@ -36,6 +41,15 @@ public final class InputHistory {
     /** Returns the files after the change that began last. */
     public List<ImportedFile> getFiles() {
         return snapshots.getLast();
+    }
+
+    public RowAttributes getAttributes() {
+        return attributes;
+    }
+
+    /** Returns the id that the next appended row gets. */
+    public long getNextId() {
+        return labels.size();
     }
 
     /** Returns whether adding {@code rowCountChange} rows, or removing some, gives a row count that is still unused. */
@@ -59,6 +73,7 @@ public final class InputHistory {
         int offset = values.length;
         values = Arrays.copyOf(values, offset + rows.length);
         System.arraycopy(rows, 0, values, offset, rows.length);
+        labelledIds.set(labels.size(), (int) firstId, rowLabels != null);
         labels.addAll(rowLabels == null ? Collections.nCopies(rows.length / dimension, "") : rowLabels);
         addSnapshot(files);
     }
@@ -128,6 +143,11 @@ public final class InputHistory {
         return findSnapshot(rowCount).stream()
                 .flatMapToLong(file -> LongStream.range(file.firstId(), file.firstId() + file.rowCount()))
                 .toArray();
+    }
+
+    /** Returns those of {@link #listIds(long)} that pass {@code filter}. */
+    long[] listIds(long rowCount, @Nullable Filter filter) {
+        return attributes.selectIds(listIds(rowCount), filter);
     }
 
     /** Returns the labels that an answer with {@code ids} must have in the snapshot with {@code rowCount} rows. */

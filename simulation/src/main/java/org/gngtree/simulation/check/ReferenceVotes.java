@@ -20,7 +20,7 @@ final class ReferenceVotes {
     static List<Candidate> rankLabels(InputHistory input, long rowCount, CandidatesRequest request) {
         float[][] vectors = Objects.requireNonNull(request.vectors());
         double maxDistance = Objects.requireNonNullElse(request.maxDistance(), Double.POSITIVE_INFINITY);
-        long[] rowIds = input.listIds(rowCount);
+        long[] rowIds = input.listIds(rowCount, request.filter());
         SortedMap<String, List<long[]>> matchesByLabel = new TreeMap<>((first, second) ->
                 Arrays.compare(first.codePoints().toArray(), second.codePoints().toArray()));
         for (int index = 0; index < vectors.length; index++) {

@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
@@ -19,6 +21,7 @@ import org.gngtree.api.ImportedFile;
 import org.gngtree.formats.generator.Distribution;
 import org.gngtree.formats.generator.RowGenerator;
 import org.gngtree.simulation.check.DatasetHistory;
+import org.gngtree.simulation.check.RowAttributes;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.runtime.SimulationRandom;
@@ -60,7 +63,8 @@ public final class Importer {
         if (random.drawChance(0.4)) {
             generateRows(rowCount);
         } else {
-            uploadFiles(rowCount, random.nextBoolean());
+            boolean labelled = random.nextBoolean();
+            importRows(drawRows(rowCount), labelled, /* hasAttributes= */ keyCount % 3 != 2);
         }
     }
 
@@ -86,12 +90,25 @@ public final class Importer {
     }
 
     private void importRows(float[] rows, boolean labelled) {
+        importRows(rows, labelled, /* hasAttributes= */ false);
+    }
+
+    private void importRows(float[] rows, boolean labelled, boolean hasAttributes) {
         int rowCount = rows.length / dataset.getDimension();
         List<String> labels = labelled ? drawLabels(rowCount) : null;
-        Upload upload = uploadRows(rows, labels);
+        Upload upload = uploadRows(rows, labels, hasAttributes);
+        RowAttributes attributes = dataset.getInput().getAttributes();
+        if (hasAttributes) {
+            attributes.addRows(
+                    dataset.getInput().getNextId(), dataset.getInput().getNextId() + rowCount);
+        }
         dataset.getInput().beginAppend(rows, labels, upload.fileRowCounts);
         acknowledgeChange(client.callWithRetries(
                 "commit import " + upload.importId, api -> api.commitImport(upload.importId, upload.chunkCount)));
+        if (hasAttributes) {
+            attributes.acknowledgeColumns();
+            trace.incrementCounter("imports with attributes");
+        }
     }
 
     /** Removes {@code file}, unless that would repeat an earlier row count, such as 0. */
@@ -106,7 +123,11 @@ public final class Importer {
 
     /** Uploads {@code rowCount} rows and aborts the import, which must leave no trace. */
     void abortRows(int rowCount) {
-        long importId = uploadRows(drawRows(rowCount), random.nextBoolean() ? drawLabels(rowCount) : null).importId;
+        long importId = uploadRows(
+                        drawRows(rowCount),
+                        random.nextBoolean() ? drawLabels(rowCount) : null,
+                        /* hasAttributes= */ false)
+                .importId;
         client.runWithRetries("abort import " + importId, api -> api.abortImport(importId));
     }
 
@@ -124,10 +145,14 @@ public final class Importer {
         acknowledgeChange(client.callWithRetries(key, api -> api.generateDataset(dataset.getName(), request, key)));
     }
 
-    private Upload uploadRows(float[] rows, @Nullable List<String> labels) {
+    private Upload uploadRows(float[] rows, @Nullable List<String> labels, boolean hasAttributes) {
         int dimension = dataset.getDimension();
         String key = "import-" + keyCount++;
-        ImportRequest request = new ImportRequest(dimension, rows.length / dimension);
+        ImportRequest unnamed = new ImportRequest(dimension, rows.length / dimension);
+        ImportRequest request = hasAttributes
+                ? unnamed.withSchema(new DatasetSchema(dimension, List.of(), null, RowAttributes.COLUMNS, false))
+                : unnamed;
+        long firstId = dataset.getInput().getNextId();
         ImportSession session = client.callWithRetries(key, api -> api.beginImport(dataset.getName(), request, key));
         int chunkLength = session.maxChunkRowCount() * dimension;
         int chunkCount = Math.ceilDiv(rows.length, chunkLength);
@@ -151,12 +176,15 @@ public final class Importer {
                 client.runWithRetries(
                         "upload chunk " + index + " of import " + session.id(),
                         api -> api.uploadChunk(session.id(), index, fileNames.get(index), bytes.array()));
-                if (labels != null) {
+                if (labels != null || hasAttributes) {
                     int firstRow = index * session.maxChunkRowCount();
+                    int endRow = firstRow + length / dimension;
+                    ChunkColumns columns = new ChunkColumns(
+                            labels == null ? null : labels.subList(firstRow, endRow),
+                            hasAttributes ? RowAttributes.listValues(firstId + firstRow, firstId + endRow) : null);
                     client.runWithRetries(
                             "upload labels " + index + " of import " + session.id(),
-                            api -> api.uploadLabels(
-                                    session.id(), index, labels.subList(firstRow, firstRow + length / dimension)));
+                            api -> api.uploadColumns(session.id(), index, columns));
                 }
             }
         };

@@ -10,6 +10,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Filter;
 import org.gngtree.api.GroupBy;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Catalog;
@@ -71,7 +72,7 @@ public final class QueryClient {
     /** Sends a query with random version constraints to a random node, and accepts any justified error. */
     void sendRandomQuery() {
         long version = dataset.getAcknowledgedVersion();
-        QueryRequest request = drawQuery();
+        QueryRequest request = drawQuery().withFilter(drawFilter());
         if (version > 0 && random.drawChance(0.2)) {
             request = request.withVersion(Math.max(1, version - random.nextInt(3)));
         } else if (version > 0 && random.drawChance(0.2)) {
@@ -122,6 +123,7 @@ public final class QueryClient {
                 .setLimit(random.nextInt(1, 100))
                 .setMaxDistance(random.nextBoolean() ? null : random.drawLogUniform(1, 4000) / 1000.0)
                 .setIncludeMatches(true)
+                .setFilter(drawFilter())
                 .build();
         SimulatedNode node = client.drawNode();
         long acknowledgedVersion = dataset.getAcknowledgedVersion();
@@ -166,6 +168,12 @@ public final class QueryClient {
             vector[axis] += random.nextFloat(-0.2f, 0.2f);
         }
         return vector;
+    }
+
+    private @Nullable Filter drawFilter() {
+        return random.drawChance(0.4)
+                ? dataset.getInput().getAttributes().drawFilter(random, dataset.getAcknowledgedRowCount())
+                : null;
     }
 
     private float[] drawRow() {

@@ -76,7 +76,10 @@ final class AnswerCheck {
         for (RowSegment segment : rows.get().segments()) {
             Map<String, ReferenceScan> scans = scansBySegment.computeIfAbsent(segment, _ -> new HashMap<>());
             comparisonsByQuery.forEach((queryKey, comparisons) -> scans.computeIfAbsent(
-                    queryKey, _ -> new ReferenceScan(comparisons.getFirst().query())));
+                    queryKey,
+                    _ -> new ReferenceScan(
+                            comparisons.getFirst().query(),
+                            segment.createRowTest(comparisons.getFirst().query().filter()))));
         }
     }
 
@@ -142,6 +145,9 @@ final class AnswerCheck {
         List<Property> properties = new ArrayList<>();
         properties.add(
                 Property.valueOf("EXACT_" + Objects.requireNonNull(query.type()).toUpperCase(Locale.ROOT)));
+        if (query.filter() != null) {
+            properties.add(Property.EXACT_FILTERS);
+        }
         if (query.limit() != null) {
             properties.add(Property.EXACT_PAGES);
         }

@@ -16,6 +16,7 @@ public enum Property {
     EXACT_BATCHES("P3", "a batch has one exact answer per query, all from one version", 10),
     EXACT_PAGES("P3", "a page holds the hits with the smallest ids above after_id", 10),
     EXACT_LABELS("P3", "an answer has the imported label of each hit", 10),
+    EXACT_FILTERS("P3", "a filtered answer equals the full scan of the matching rows", 10),
     EXACT_CANDIDATES("P3", "a candidate list has the votes of the full scans of its version", 3),
     EXACT_ROWS("P3", "a read by id returns the imported values, or 404 for a row that is absent", 30),
     EXPLICIT_ERRORS("P3", "an error is a problem object: 503, or a 4xx that the request deserves", 0),
@@ -30,7 +31,14 @@ public enum Property {
 
     /** The properties that need the extended workload. Their violations count in any history. */
     static final List<Property> EXTENDED_PROPERTIES = List.of(
-            EXACT_BATCHES, EXACT_PAGES, EXACT_LABELS, EXACT_CANDIDATES, EXACT_ROWS, REMOVED_FILES, SCHEDULED_BUILDS);
+            EXACT_BATCHES,
+            EXACT_PAGES,
+            EXACT_LABELS,
+            EXACT_FILTERS,
+            EXACT_CANDIDATES,
+            EXACT_ROWS,
+            REMOVED_FILES,
+            SCHEDULED_BUILDS);
 
     private final String promise;
     private final String description;

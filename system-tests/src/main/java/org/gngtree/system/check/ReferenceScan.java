@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.LongPredicate;
 import org.gngtree.api.Answer;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.core.data.RowBlock;
@@ -25,6 +26,7 @@ public final class ReferenceScan {
     private final float[] vector;
     private final float[] lower;
     private final float[] upper;
+    private final LongPredicate rowTest;
     private final long afterId;
     private final int maxHitCount;
 
@@ -36,6 +38,12 @@ public final class ReferenceScan {
     private volatile long maxId = Long.MAX_VALUE;
 
     public ReferenceScan(QueryRequest query) {
+        this(query, _ -> true);
+    }
+
+    /** Creates a scan of only the rows whose id passes {@code rowTest}, which stands for the query's filter. */
+    ReferenceScan(QueryRequest query, LongPredicate rowTest) {
+        this.rowTest = rowTest;
         isKnn = "knn".equals(query.type());
         isBox = "box".equals(query.type());
 
@@ -57,7 +65,7 @@ public final class ReferenceScan {
         double[] prefixSums = block.computePrefixSums(vector);
         double bound = isBox ? computeCornerPrefixSum() : maxSquaredDistance;
         for (int rowIndex = 0; rowIndex < prefixSums.length; rowIndex++) {
-            if (prefixSums[rowIndex] <= bound) {
+            if (prefixSums[rowIndex] <= bound && rowTest.test(rows.getId(rowIndex))) {
                 addRow(rows, rowIndex, prefixSums[rowIndex], bound);
             }
         }

@@ -146,7 +146,8 @@ public record Operation(
         }
         QueryBatchRequest batch = parseBody(QueryBatchRequest.class);
         return Objects.requireNonNull(batch.queries()).stream()
-                .map(query -> query.withVersion(batch.version())
+                .map(query -> query.withFilter(batch.filter())
+                        .withVersion(batch.version())
                         .withMinVersion(batch.minVersion())
                         .withMinRevision(batch.minRevision()))
                 .toList();

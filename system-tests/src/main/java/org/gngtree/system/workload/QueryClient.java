@@ -5,16 +5,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.CandidatesRequest;
+import org.gngtree.api.Filter;
 import org.gngtree.api.GroupBy;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.Request;
+import org.gngtree.system.history.RowBatch;
 
 /**
  * Sends each query to one of its own endpoints first, and then fails over to the others. Own endpoints keep every
@@ -31,6 +34,16 @@ final class QueryClient {
     /** Few rows have labels, so a smaller k often finds none. */
     private static final int CANDIDATE_K = 300;
 
+    private static final int FILTERED_BATCH_SIZE = 4;
+
+    /** Only the first is valid without attribute columns. */
+    private static final List<Filter> FILTERS = List.of(
+            Filter.fromJson("{\"label\": {\"exists\": false}}"),
+            Filter.createEqual("key", RowBatch.MIN_KEY + 1),
+            Filter.fromMap(Map.of("key", Map.of("not_in", List.of(RowBatch.MIN_KEY)), "label", Map.of("exists", true))),
+            Filter.createEqual("enrolled", "1970-01-02"),
+            Filter.fromJson("{\"or\": [{\"key\": {\"exists\": false}}, {\"enrolled\": {\"gte\": \"1971-01-01\"}}]}"));
+
     private final String name;
     private final Session session;
     private final QueryPool pool;
@@ -38,6 +51,7 @@ final class QueryClient {
     private final long firstVersion;
     private final Random random;
     private long answeredRevision;
+    private boolean hasSeenLabels;
 
     /** The client asks for no version below {@code firstVersion}. */
     QueryClient(String name, Session session, QueryPool pool, List<String> ownEndpoints, long firstVersion) {
@@ -86,6 +100,18 @@ final class QueryClient {
                         .setMinVersion(versioned.minVersion())
                         .setMinRevision(versioned.minRevision())
                         .build()));
+    }
+
+    /** Sends a batch with a filter, on attributes only once an answer has shown that the labelled rows, which have them, are imported. */
+    void runFilteredBatch() throws InterruptedException {
+        List<QueryRequest> queries = Stream.generate(
+                        () -> pool.chooseQuery(random.nextInt(CANDIDATE_PROBE_COUNT), random))
+                .limit(FILTERED_BATCH_SIZE)
+                .toList();
+        Filter filter = FILTERS.get(hasSeenLabels ? random.nextInt(FILTERS.size()) : 0);
+        Operation batch = sendWithFailover(
+                session.requests().runBatch(QueryBatchRequest.create(queries).withFilter(filter)));
+        hasSeenLabels |= batch.hasSucceeded() && batch.parseAnswers().getFirst().labels() != null;
     }
 
     /** Reads all hits of a range query page by page, as the API's documentation describes. */

@@ -2,11 +2,13 @@ package org.gngtree.system.workload;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
@@ -37,7 +39,12 @@ public final class Requests {
 
     public Request beginImport(RowBatch rows) {
         // The workload loads one file repeatedly, so it allows duplicates.
-        JsonNode body = toJson(new ImportRequest(dimension, rows.rowCount(), null, null, true));
+        ImportRequest request = new ImportRequest(dimension, rows.rowCount(), null, null, true);
+        JsonNode body = toJson(
+                rows.labelled()
+                        ? request.withSchema(
+                                new DatasetSchema(dimension, List.of(), null, RowBatch.ATTRIBUTE_COLUMNS, false))
+                        : request);
         return new Request(OperationType.BEGIN_IMPORT, "POST", datasetPath + "/imports", null, createKey(), body, null);
     }
 
@@ -48,8 +55,14 @@ public final class Requests {
 
     public Request uploadLabels(long importId, int chunkIndex, RowBatch rows) {
         String path = "/v1/imports/" + importId + "/chunks/" + chunkIndex + "/labels";
+        Map<String, List<@Nullable Object>> attributes = new TreeMap<>();
+        RowBatch.ATTRIBUTE_COLUMNS.forEach(column -> attributes.put(
+                column.name(),
+                LongStream.range(0, rows.rowCount())
+                        .<@Nullable Object>mapToObj(offset -> rows.findValue(column.name(), offset))
+                        .toList()));
         JsonNode body = toJson(new ChunkColumns(
-                LongStream.range(0, rows.rowCount()).mapToObj(rows::getLabel).toList(), null));
+                LongStream.range(0, rows.rowCount()).mapToObj(rows::getLabel).toList(), attributes));
         return new Request(OperationType.UPLOAD_LABELS, "PUT", path, null, null, body, null);
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import org.gngtree.system.history.History;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
+import org.gngtree.system.history.RowBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,14 @@ class ExtendedCheckTest extends FalsificationTest {
                 .put("value", "other")
                 .put("score", 1);
         assertViolated(Property.EXACT_CANDIDATES);
+    }
+
+    @Test
+    void findsAnswerForTheAdjacentKey() throws IOException {
+        ((ObjectNode) findOperations(OperationType.QUERY).getLast().request().body())
+                .withObject("/filter/key")
+                .put("eq", RowBatch.MIN_KEY);
+        assertViolated(Property.EXACT_FILTERS, Property.EXACT_KNN);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildRequest;
@@ -17,6 +18,7 @@ import org.gngtree.api.Candidate;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.Filter;
 import org.gngtree.api.GroupBy;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryBatchRequest;
@@ -120,8 +122,24 @@ final class SampleHistory {
                     Map.of("answers", answers));
             addCandidates(row, answers.getLast());
         }
+        addFilteredQueries();
         addSchedule();
         addAudit();
+    }
+
+    /** The rows from id 500 on have attributes, and a row number equal to their id. */
+    private void addFilteredQueries() throws IOException {
+        for (int index = 0; index < 10; index++) {
+            float[] row = INITIAL_ROWS.getSlice(index, 1).generateValues(DIMENSION);
+            QueryRequest request =
+                    QueryRequest.createKnn(row, 10).withFilter(Filter.createEqual("key", RowBatch.MIN_KEY + 1));
+            addCall(
+                    "filters",
+                    requests.runQuery(request),
+                    1,
+                    createAnswer(
+                            new Query.Knn(row, 10), versions.getLast(), id -> id >= 500 && id % 5 == 1 && id % 7 != 0));
+        }
     }
 
     /** Adds a request that has {@code row} twice, so each labelled row of its {@code nearest} has two votes. */
@@ -300,8 +318,12 @@ final class SampleHistory {
     }
 
     private Answer createAnswer(Query query, DatasetStatus.Version version) throws IOException {
+        return createAnswer(query, version, _ -> true);
+    }
+
+    private Answer createAnswer(Query query, DatasetStatus.Version version, LongPredicate idTest) throws IOException {
         FullScan scan = new FullScan(query);
-        inputs.get(version.buildId()).readBlocks(100, scan::addRows);
+        inputs.get(version.buildId()).readBlocks(100, rows -> scan.addRows(rows, row -> idTest.test(rows.getId(row))));
         Hits hits = scan.getHits();
         // In the extended history, the rows from id 500 have labels and a row number equal to their id.
         List<String> labels = Arrays.stream(hits.ids())
