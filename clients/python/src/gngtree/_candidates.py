@@ -42,7 +42,7 @@ def create_vector_request(vectors: NDArray[np.float32], path: str, fields: JsonO
             f"a request takes 1 to {_limits.MAX_CANDIDATE_VECTOR_COUNT} vectors and "
             f"{_limits.MAX_CANDIDATE_BODY_BYTES} bytes, got {len(vectors)} vectors and {len(body)} bytes"
         )
-    return Request("POST", path, body, {"Content-Type": "application/octet-stream"})
+    return Request("POST", path, body, {"Content-Type": "application/octet-stream"}, is_query=True)
 
 
 def parse_candidates(reply: JsonObject) -> CandidateList:

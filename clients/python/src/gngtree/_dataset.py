@@ -247,7 +247,7 @@ class Dataset:
         }
         create_request = partial(create_vector_request, matrix, f"{self._path}/candidates")
         send_query = partial(self._send_with_generation, create_request)
-        return parse_candidates(self._revisions.fetch_answers(self.name, fields, send_query))
+        return parse_candidates(self._revisions.fetch_latest_answers(self.name, fields, send_query))
 
     def search_radius(
         self,
@@ -402,7 +402,7 @@ class Dataset:
             "attributes": _list_names(attributes) or None,
             "case_id": case_id,
         }
-        return lambda suffix, fields: self._revisions.fetch_answers(
+        return lambda suffix, fields: self._revisions.fetch_latest_answers(
             self.name,
             fields | common_fields,
             partial(self._send_with_generation, partial(_create_json_request, self._path + suffix)),
@@ -423,7 +423,7 @@ class Dataset:
 
 
 def _create_json_request(path: str, fields: JsonObject) -> Request:
-    return Request("POST", path, encode_json(fields))
+    return Request("POST", path, encode_json(fields), is_query=True)
 
 
 def _list_names(names: str | Sequence[str]) -> list[str]:

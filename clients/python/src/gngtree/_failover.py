@@ -9,6 +9,7 @@ from ._errors import ApiError, UnavailableError
 from ._http import ConnectionFailedError, HttpSender, NoReplyError, UntrustedCertificateError
 from ._records import JsonObject
 from ._request import Request
+from ._rotation import EndpointRotation
 
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_DOUBLINGS = 5
@@ -26,7 +27,7 @@ _MIN_ENDPOINT_COUNT = 3
 
 
 class FailoverCaller:
-    """Sends requests to one endpoint until it fails, and then to the next. Thread-safe.
+    """Sends queries to the endpoints in turn, and other requests to one until it fails. Thread-safe.
 
     A delay with exponential backoff follows each round over the endpoints and each "overloaded" reply.
     """
@@ -39,6 +40,7 @@ class FailoverCaller:
         self._failover_timeout = failover_timeout
         self._retry_timeout = retry_timeout
         self._current_index = 0
+        self._rotation = EndpointRotation(len(self._endpoints))
         # Until a node has accepted a connection, refusals by all endpoints mean wrong settings rather than a restart.
         self._cluster_reached = False
 
@@ -46,6 +48,8 @@ class FailoverCaller:
         """Returns the first successful reply, starting `endpoint_offset` endpoints after the current one."""
         endpoint_count = len(self._endpoints)
         first_index = self._current_index + endpoint_offset
+        if request.is_query and self._retry_timeout > 0:
+            first_index = self._rotation.select_endpoint(first_index)
         reported_error: UnavailableError | None = None
         failure_messages: dict[int, str] = {}
         deadline = 0.0
@@ -61,6 +65,7 @@ class FailoverCaller:
                     reply = self._sender.send_request(self._endpoints[index], request, failover_timeout)
                 except UnavailableError as error:
                     failure_messages[index] = error.detail
+                    self._rotation.record_failure(index)
                     if not isinstance(error, ConnectionFailedError):
                         self._cluster_reached = True
                         has_unanswered_attempt |= error.code != "overloaded"

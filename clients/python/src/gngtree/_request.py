@@ -21,6 +21,7 @@ class Request:
     deadline: float = math.inf
     binary_prefix: bytes | None = None
     """A successful reply that starts with these bytes is returned as `{"content": body}`."""
+    is_query: bool = False
 
 
 def encode_json(fields: JsonObject) -> bytes:

@@ -17,6 +17,30 @@ class KnownRevisions:
         self._lock = threading.Lock()
         self._revisions: dict[tuple[str | None, str], int] = {}
         self._last_cluster_id: str | None = None
+        # The revision and the version of the latest answer.
+        self._positions: dict[tuple[str, str], tuple[int, int]] = {}
+
+    def fetch_latest_answers(
+        self, name: str, fields: JsonObject, send_query: Callable[[JsonObject], JsonObject]
+    ) -> JsonObject:
+        """Like `fetch_answers`, but repeats a query for the latest version if its node lags behind an earlier answer.
+
+        A node with a later revision has applied all versions before it.
+        """
+        known_positions = self._positions
+        reply = self.fetch_answers(name, fields, send_query)
+        if fields.get("version") is not None:
+            return reply
+        answer = reply.get("answers", [reply])[0]
+        revision, version = known_positions.get((answer["cluster_id"], name), (-1, 0))
+        if answer["revision"] == revision and answer["version"] < version:
+            reply = self.fetch_answers(name, fields | {"min_version": version}, send_query)
+            answer = reply.get("answers", [reply])[0]
+        key = (answer["cluster_id"], name)
+        with self._lock:
+            position = max((answer["revision"], answer["version"]), self._positions.get(key, (-1, 0)))
+            self._positions = self._positions | {key: position}
+        return reply
 
     def fetch_answers(
         self, name: str, fields: JsonObject, send_query: Callable[[JsonObject], JsonObject]

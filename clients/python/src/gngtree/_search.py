@@ -1,6 +1,7 @@
 """The requests of a search: batches and pages that fit the server's limits, all answered by one version."""
 
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +20,9 @@ _MAX_QUERY_OVERHEAD_BYTES = 128
 
 _MAX_RESTART_COUNT = 3
 
+# Overlaps the client's encoding and decoding with the searches, and the slowest worker of one batch with the next.
+_CONCURRENT_BATCH_COUNT = 4
+
 
 def iterate_neighbors(
     send_query: QuerySender, queries: NDArray[np.float32], k: int, version_fields: JsonObject
@@ -30,11 +34,27 @@ def iterate_neighbors(
         _limits.MAX_BATCH_NEIGHBOR_COUNT // k,
         max(1, _limits.MAX_JSON_BODY_BYTES // query_bytes),
     )
-    for start in range(0, len(queries), batch_size):
-        batch = [{"type": "knn", "vector": row, "k": k} for row in queries[start : start + batch_size].tolist()]
-        answers = send_query("/query-batch", {"queries": batch} | version_fields)["answers"]
-        version_fields = {"version": answers[0]["version"]}
-        yield from map(parse_hits, answers)
+
+    def send_batch(rows: NDArray[np.float32], fields: JsonObject) -> list[Hits]:
+        batch = [{"type": "knn", "vector": row, "k": k} for row in rows.tolist()]
+        return list(map(parse_hits, send_query("/query-batch", {"queries": batch} | fields)["answers"]))
+
+    if len(queries) <= batch_size:
+        yield from send_batch(queries, version_fields) if len(queries) > 0 else ()
+        return
+    batches = [queries[start : start + batch_size] for start in range(0, len(queries), batch_size)]
+    executor = ThreadPoolExecutor(_CONCURRENT_BATCH_COUNT)
+    try:
+        # The first batch selects the version of the batches that start after it.
+        started = [executor.submit(send_batch, rows, version_fields) for rows in batches[:_CONCURRENT_BATCH_COUNT]]
+        version = started[0].result()[0].version
+        pinned_fields = {"version": version}
+        started += [executor.submit(send_batch, rows, pinned_fields) for rows in batches[len(started) :]]
+        for rows, future in zip(batches, started, strict=True):
+            answers = future.result()
+            yield from answers if answers[0].version == version else send_batch(rows, pinned_fields)
+    finally:
+        executor.shutdown(wait=False, cancel_futures=True)
 
 
 def iterate_pages(

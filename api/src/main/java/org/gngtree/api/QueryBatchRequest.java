@@ -50,6 +50,20 @@ public record QueryBatchRequest(
         return new QueryBatchRequest(queries, null, null, null);
     }
 
+    public QueryBatchRequest withMinVersion(@Nullable Long newMinVersion) {
+        return new QueryBatchRequest(
+                queries,
+                version,
+                newMinVersion,
+                knownGeneration,
+                minRevision,
+                knownClusterId,
+                timeoutSeconds,
+                attributes,
+                filter,
+                caseId);
+    }
+
     public QueryBatchRequest withKnownGeneration(@Nullable Long newKnownGeneration) {
         return new QueryBatchRequest(
                 queries,

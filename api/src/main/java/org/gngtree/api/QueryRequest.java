@@ -65,6 +65,30 @@ public record QueryRequest(
         return create("box", null, null, null, null, toDoubles(lower), toDoubles(upper));
     }
 
+    public QueryRequest withVector(double @Nullable [] newVector) {
+        return new QueryRequest(
+                type,
+                newVector,
+                k,
+                radius,
+                squaredRadius,
+                lower,
+                upper,
+                version,
+                minVersion,
+                knownGeneration,
+                minRevision,
+                knownClusterId,
+                afterId,
+                limit,
+                timeoutSeconds,
+                explain,
+                plan,
+                attributes,
+                filter,
+                caseId);
+    }
+
     public QueryRequest withVersion(@Nullable Long newVersion) {
         return withVersionFields(newVersion, minVersion, knownGeneration, minRevision, knownClusterId);
     }

@@ -72,17 +72,28 @@ final class LocalCommands {
         console.printResult(new BuildResult(result, (System.nanoTime() - startNanos) / 1e9));
     }
 
-    @Command(name = "query", description = "Answer queries from a local index, one at a time.")
+    @Command(name = "query", description = "Answer queries from a local index.")
     void queryIndex(
             @Parameters(paramLabel = "DIR", description = "The output of 'local build'.") Path indexDirectory,
             @Mixin QueryFileOption queryFile,
             @Option(names = "--threads", paramLabel = "T", description = THREADS_DESCRIPTION) @Nullable
-                    Integer threadCount)
+                    Integer threadCount,
+            @Option(
+                            names = "--batch-size",
+                            paramLabel = "N",
+                            defaultValue = "1024",
+                            description =
+                                    "The most kNN queries to search together; 1 measures latency. Default: ${DEFAULT-VALUE}.")
+                    int batchSize)
             throws IOException {
+        if (batchSize < 1) {
+            throw new IllegalArgumentException("--batch-size must be at least 1, got " + batchSize);
+        }
         try (LocalIndex index = LocalIndex.open(indexDirectory)) {
             DatasetSchema schema = readSchema(indexDirectory, index.getDimension());
             List<QueryFile.Line> queries = queryFile.readQueries(() -> schema, console);
-            LocalQueries.searchIndex(index, schema, queries, resolveThreadCount(threadCount), console::printJsonLine);
+            LocalQueries.searchIndex(
+                    index, schema, queries, resolveThreadCount(threadCount), batchSize, console::printJsonLine);
         }
     }
 

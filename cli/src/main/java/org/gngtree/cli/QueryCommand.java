@@ -1,15 +1,22 @@
 package org.gngtree.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.cli.console.Console;
+import org.gngtree.cli.query.QueryFile;
 import org.gngtree.client.GngTreeClient;
+import org.gngtree.client.QueryBatches;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,7 +24,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Sends the queries of a file to a cluster, several at a time, and prints the answers in the file's order. */
+/** Sends the queries of a file to a cluster, in concurrent batches, and prints the answers in the file's order. */
 @SuppressWarnings("NullAway.Init") // Picocli sets parameters and mixins.
 abstract sealed class QueryCommand implements Callable<Integer> {
     private final Console console;
@@ -52,8 +59,8 @@ abstract sealed class QueryCommand implements Callable<Integer> {
     @Option(
             names = "--concurrency",
             paramLabel = "N",
-            description = "The number of queries in flight. Default: ${DEFAULT-VALUE}.")
-    int concurrency = 4;
+            description = "The number of requests in flight. Default: ${DEFAULT-VALUE}.")
+    int concurrency = QueryBatches.DEFAULT_CONCURRENCY;
 
     @Option(
             names = "--attribute",
@@ -78,20 +85,49 @@ abstract sealed class QueryCommand implements Callable<Integer> {
 
     abstract Answer sendQuery(ClusterApi client, QueryRequest request);
 
+    /** Returns how many of {@code requests}, from {@code start}, to send as one batch of queries. */
+    abstract int countBatchQueries(List<QueryRequest> requests, int start);
+
     @Override
     public Integer call() throws IOException {
         if (concurrency < 1) {
             throw new IllegalArgumentException("--concurrency must be at least 1, got " + concurrency);
         }
         try (GngTreeClient client = connection.createClient()) {
-            queryFile.readQueries(() -> client.getDataset(dataset).getSchema(), console).stream()
-                    .gather(Gatherers.mapConcurrent(
-                            concurrency,
-                            line -> line.applyAction(request ->
-                                    sendQuery(client, applyVersionOptions(applyDefaults(applyMinRevision(request)))))))
-                    .forEachOrdered(console::printJsonLine);
+            List<QueryFile.Line> lines =
+                    queryFile.readQueries(() -> client.getDataset(dataset).getSchema(), console);
+            List<QueryRequest> requests = lines.stream()
+                    .map(line ->
+                            line.applyAction(request -> applyVersionOptions(applyDefaults(applyMinRevision(request)))))
+                    .toList();
+            List<Batch> batches = new ArrayList<>();
+            for (int start = 0, end; start < lines.size(); start = end) {
+                end = start + countBatchQueries(requests, start);
+                batches.add(new Batch(lines.subList(start, end), requests.subList(start, end)));
+            }
+            batches.stream()
+                    .gather(Gatherers.mapConcurrent(concurrency, batch -> sendBatch(client, batch)))
+                    .forEachOrdered(answers -> answers.forEachOrdered(console::printJsonLine));
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    /** The queries of an invalid batch are sent singly as the stream is read, so that the answers before the invalid line are printed. */
+    private Stream<Answer> sendBatch(ClusterApi client, Batch batch) {
+        Stream<Answer> singleAnswers = IntStream.range(0, batch.lines.size())
+                .mapToObj(
+                        index -> batch.lines.get(index).applyAction(_ -> sendQuery(client, batch.requests.get(index))));
+        if (batch.lines.size() == 1) {
+            return Stream.of(singleAnswers.findFirst().orElseThrow());
+        }
+        try {
+            return QueryBatches.sendBatch(client, dataset, batch.requests).stream();
+        } catch (ApiException error) {
+            if (error.getCode().isRetryable()) {
+                throw new CommandFailure(batch.lines.getFirst().location(), error);
+            }
+            return singleAnswers;
+        }
     }
 
     private QueryRequest applyDefaults(QueryRequest request) {
@@ -124,6 +160,8 @@ abstract sealed class QueryCommand implements Callable<Integer> {
         return request.withVersion(version).withMinVersion(minVersion);
     }
 
+    private record Batch(List<QueryFile.Line> lines, List<QueryRequest> requests) {}
+
     @Command(name = "query", description = "Answer queries from the index, one JSON answer per line.")
     static final class Search extends QueryCommand {
         Search(Console console) {
@@ -133,6 +171,11 @@ abstract sealed class QueryCommand implements Callable<Integer> {
         @Override
         Answer sendQuery(ClusterApi client, QueryRequest request) {
             return client.runQuery(dataset, request);
+        }
+
+        @Override
+        int countBatchQueries(List<QueryRequest> requests, int start) {
+            return QueryBatches.countBatchQueries(requests, start);
         }
     }
 
@@ -145,6 +188,11 @@ abstract sealed class QueryCommand implements Callable<Integer> {
         @Override
         Answer sendQuery(ClusterApi client, QueryRequest request) {
             return client.runScan(dataset, request);
+        }
+
+        @Override
+        int countBatchQueries(List<QueryRequest> requests, int start) {
+            return 1;
         }
     }
 }

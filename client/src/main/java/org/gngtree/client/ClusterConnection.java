@@ -12,7 +12,7 @@ public final class ClusterConnection {
     private final DatasetCaller datasetCaller;
 
     ClusterConnection(FailoverCaller caller) {
-        this(caller, new DatasetCaller(caller, new KnownGenerations(), new KnownRevisions()));
+        this(caller, new DatasetCaller(caller, new KnownGenerations(), new KnownRevisions(), new KnownVersions()));
     }
 
     private ClusterConnection(FailoverCaller caller, DatasetCaller datasetCaller) {

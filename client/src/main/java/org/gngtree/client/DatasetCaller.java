@@ -1,10 +1,12 @@
 package org.gngtree.client;
 
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.function.Function;
 import org.gngtree.api.Answer;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
+import org.gngtree.api.DatasetAnswer;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -19,19 +21,29 @@ final class DatasetCaller {
     private final FailoverCaller caller;
     private final KnownGenerations generations;
     private final KnownRevisions revisions;
+    private final KnownVersions versions;
+
+    /** The fields of a request that select a state of its dataset. */
+    private record Scope(
+            @Nullable Long version,
+            @Nullable Long minVersion,
+            @Nullable Long generation,
+            KnownRevisions.Bound bound) {}
 
     private record DatasetList(List<DatasetStatus> datasets) {}
 
     private record AnswerList(List<Answer> answers) {}
 
-    DatasetCaller(FailoverCaller caller, KnownGenerations generations, KnownRevisions revisions) {
+    DatasetCaller(
+            FailoverCaller caller, KnownGenerations generations, KnownRevisions revisions, KnownVersions versions) {
+        this.versions = versions;
         this.caller = caller;
         this.generations = generations;
         this.revisions = revisions;
     }
 
     DatasetCaller withCaller(FailoverCaller newCaller) {
-        return new DatasetCaller(newCaller, generations, revisions);
+        return new DatasetCaller(newCaller, generations, revisions, versions);
     }
 
     List<DatasetStatus> fetchStatuses(ApiCall call) {
@@ -55,45 +67,79 @@ final class DatasetCaller {
     }
 
     Answer fetchAnswer(String dataset, ApiCall call, QueryRequest request) {
-        Function<KnownRevisions.Bound, List<Answer>> sender = bound -> List.of(readDataset(
-                dataset,
+        Scope scope = new Scope(
+                request.version(),
+                request.minVersion(),
                 request.knownGeneration(),
-                known -> call.withJson(
-                        request.withKnownGeneration(known).withMinRevision(bound.revision(), bound.clusterId())),
-                Answer.class,
-                Answer::generation));
-        var requested = new KnownRevisions.Bound(request.minRevision(), request.knownClusterId());
-        return revisions.fetchAnswers(dataset, requested, sender).get(0);
+                new KnownRevisions.Bound(request.minRevision(), request.knownClusterId()));
+        return runQuery(
+                        dataset,
+                        scope,
+                        sent -> call.withJson(request.withMinVersion(sent.minVersion)
+                                .withKnownGeneration(sent.generation)
+                                .withMinRevision(sent.bound.revision(), sent.bound.clusterId())),
+                        response -> List.of(Responses.parseBody(response, Answer.class)))
+                .get(0);
     }
 
     List<Answer> fetchAnswers(String dataset, ApiCall call, QueryBatchRequest request) {
-        Function<KnownRevisions.Bound, AnswerList> sender = bound -> readDataset(
-                dataset,
+        Scope scope = new Scope(
+                request.version(),
+                request.minVersion(),
                 request.knownGeneration(),
-                known -> call.withJson(
-                        request.withKnownGeneration(known).withMinRevision(bound.revision(), bound.clusterId())),
-                AnswerList.class,
-                reply -> reply.answers().get(0).generation());
-        var requested = new KnownRevisions.Bound(request.minRevision(), request.knownClusterId());
-        return revisions.fetchAnswers(dataset, requested, sender.andThen(AnswerList::answers));
+                new KnownRevisions.Bound(request.minRevision(), request.knownClusterId()));
+        return runQuery(
+                dataset,
+                scope,
+                sent -> call.withJson(request.withMinVersion(sent.minVersion)
+                        .withKnownGeneration(sent.generation)
+                        .withMinRevision(sent.bound.revision(), sent.bound.clusterId())),
+                response -> Responses.parseBody(response, AnswerList.class).answers());
     }
 
     CandidateList fetchCandidates(String dataset, ApiCall call, CandidatesRequest request) {
-        Function<KnownRevisions.Bound, List<CandidateList>> sender = bound -> List.of(readDataset(
-                dataset,
+        Scope scope = new Scope(
+                request.version(),
+                request.minVersion(),
                 request.knownGeneration(),
-                known -> call.withVectors(
-                        request.toBuilder()
-                                .setVectors(null)
-                                .setKnownGeneration(known)
-                                .setMinRevision(bound.revision())
-                                .setKnownClusterId(bound.clusterId())
-                                .build(),
-                        request.vectors()),
-                CandidateList.class,
-                CandidateList::generation));
-        var requested = new KnownRevisions.Bound(request.minRevision(), request.knownClusterId());
-        return revisions.fetchAnswers(dataset, requested, sender).get(0);
+                new KnownRevisions.Bound(request.minRevision(), request.knownClusterId()));
+        return runQuery(
+                        dataset,
+                        scope,
+                        sent -> call.withVectors(
+                                request.toBuilder()
+                                        .setVectors(null)
+                                        .setMinVersion(sent.minVersion)
+                                        .setKnownGeneration(sent.generation)
+                                        .setMinRevision(sent.bound.revision())
+                                        .setKnownClusterId(sent.bound.clusterId())
+                                        .build(),
+                                request.vectors()),
+                        response -> List.of(Responses.parseBody(response, CandidateList.class)))
+                .get(0);
+    }
+
+    /** Raises the fields of {@code requested} so that the answers precede none that this client has seen. */
+    private <T extends DatasetAnswer> List<T> runQuery(
+            String dataset,
+            Scope requested,
+            Function<Scope, ApiCall> callFactory,
+            Function<HttpResponse<byte[]>, List<T>> parser) {
+        return versions.fetchAnswers(
+                dataset,
+                requested.version,
+                requested.minVersion,
+                minVersion -> revisions.fetchAnswers(dataset, requested.bound, bound -> {
+                    KnownGenerations.Snapshot snapshot = generations.takeSnapshot();
+                    Scope sent = new Scope(
+                            requested.version,
+                            minVersion,
+                            snapshot.resolveGeneration(dataset, requested.generation),
+                            bound);
+                    List<T> answers = parser.apply(caller.executeQuery(callFactory.apply(sent)));
+                    snapshot.recordReply(dataset, answers.get(0).generation());
+                    return answers;
+                }));
     }
 
     StoredRow fetchRow(String dataset, ApiCall call, @Nullable Long knownGeneration) {

@@ -15,9 +15,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Retries a call across the endpoints. Calls stay with one endpoint until it fails. A retryable failure moves on to
+ * Retries a call across the endpoints. Queries start at the endpoints in turn, and other calls stay with one until it fails. A retryable failure moves on to
  * the next one, and a pause with exponential backoff follows each round over the endpoints and each {@code overloaded} reply. Thread-safe.
  */
 final class FailoverCaller {
@@ -41,11 +42,27 @@ final class FailoverCaller {
     /** Until a node has accepted a connection, refusals by all endpoints mean wrong settings rather than a restart. */
     private final AtomicBoolean clusterReached;
 
+    /** Null for a view, and for a client that would not retry a query at another endpoint. */
+    private final @Nullable EndpointRotation rotation;
+
     FailoverCaller(ClientOptions options, HttpSender sender) {
-        this(options, sender, 0, new AtomicBoolean());
+        this(
+                options,
+                sender,
+                0,
+                new AtomicBoolean(),
+                options.retryTimeout().isZero()
+                        ? null
+                        : new EndpointRotation(options.endpoints().size()));
     }
 
-    private FailoverCaller(ClientOptions options, HttpSender sender, int endpointIndex, AtomicBoolean clusterReached) {
+    private FailoverCaller(
+            ClientOptions options,
+            HttpSender sender,
+            int endpointIndex,
+            AtomicBoolean clusterReached,
+            @Nullable EndpointRotation rotation) {
+        this.rotation = rotation;
         this.options = options;
         this.sender = sender;
         this.currentEndpointIndex = new AtomicInteger(endpointIndex);
@@ -61,22 +78,33 @@ final class FailoverCaller {
                 options,
                 sender,
                 Math.floorMod(endpointIndex, options.endpoints().size()),
-                clusterReached);
+                clusterReached,
+                null);
     }
 
     /** Returns the first successful response. */
     HttpResponse<byte[]> executeCall(ApiCall call) {
+        return executeCall(call, currentEndpointIndex.get());
+    }
+
+    /** Like {@link #executeCall(ApiCall)}, starting at the endpoint whose turn it is. */
+    HttpResponse<byte[]> executeQuery(ApiCall call) {
+        int currentIndex = currentEndpointIndex.get();
+        return executeCall(call, rotation == null ? currentIndex : rotation.selectEndpoint(currentIndex));
+    }
+
+    private HttpResponse<byte[]> executeCall(ApiCall call, int firstIndex) {
         try {
-            return retryCall(call);
+            return retryCall(call, firstIndex);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new ApiException(ErrorCode.UNAVAILABLE, "the calling thread was interrupted", exception);
         }
     }
 
-    private HttpResponse<byte[]> retryCall(ApiCall call) throws InterruptedException {
+    private HttpResponse<byte[]> retryCall(ApiCall call, int firstIndex) throws InterruptedException {
         int endpointCount = options.endpoints().size();
-        int endpointIndex = currentEndpointIndex.get();
+        int endpointIndex = firstIndex;
         long deadlineNanos = 0;
         ApiException reportedFailure = null;
         Map<Integer, String> failureMessages = new LinkedHashMap<>();
@@ -87,7 +115,9 @@ final class FailoverCaller {
             boolean overloaded;
             try {
                 HttpResponse<byte[]> response = attemptCall(options.endpoints().get(endpointIndex), call, round);
-                currentEndpointIndex.set(endpointIndex);
+                if (attemptCount > 1) {
+                    currentEndpointIndex.set(endpointIndex);
+                }
                 return response;
             } catch (ApiException failure) {
                 if (failure.getCode() == ErrorCode.UNAUTHENTICATED
@@ -114,6 +144,9 @@ final class FailoverCaller {
                 if (reportedFailure == null || failure.getCause() == null || reportedFailure.getCause() != null) {
                     reportedFailure = failure;
                 }
+            }
+            if (rotation != null) {
+                rotation.recordFailure(endpointIndex);
             }
             int nextIndex = (endpointIndex + 1) % endpointCount;
             currentEndpointIndex.compareAndSet(endpointIndex, nextIndex);

@@ -45,8 +45,8 @@ public final class GngTreeClient
     }
 
     /**
-     * Returns a view that starts at endpoint {@code endpointIndex}, modulo the endpoint count, and fails over by
-     * itself. Views spread load over the nodes. They share this client's connections and end when it is closed.
+     * Returns a view that starts at endpoint {@code endpointIndex}, modulo the endpoint count, and stays there
+     * until it fails, also for queries. Views fail over by themselves. They share this client's connections and end when it is closed.
      */
     public ClusterApi withFirstEndpoint(int endpointIndex) {
         return createView(endpointIndex);

@@ -27,6 +27,11 @@ public sealed interface QueryCalls extends QueryApi permits GngTreeClient {
                 .fetchAnswers(dataset, ApiCall.createForDataset("POST", dataset, "/query-batch"), request);
     }
 
+    /** Answers the kNN query {@code template} for each of any number of {@code vectors}, from one version and in concurrent batches. */
+    default List<Answer> runKnnQueries(String dataset, QueryRequest template, float[][] vectors) {
+        return QueryBatches.runQueries(this, dataset, template, vectors);
+    }
+
     @Override
     default StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
         return getConnection()

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.Filter;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.query.FilterParser;
@@ -37,21 +38,40 @@ public final class LocalQueries {
 
     private LocalQueries() {}
 
-    /** Searches for one query at a time. */
+    /** Searches for up to {@code batchSize} consecutive kNN queries together, whose answers share the elapsed time equally. */
     public static void searchIndex(
             LocalIndex index,
             DatasetSchema schema,
             List<QueryFile.Line> lines,
             int threadCount,
+            int batchSize,
             Consumer<Answer> answers)
             throws IOException {
         List<Query> queries = translateQueries(lines, index.getDimension());
         List<RowFilter> filters = parseFilters(lines, schema, index::checkFilter);
-        for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
+        for (int start = 0, end; start < queries.size(); start = end) {
+            end = findBatchEnd(queries, filters, start, batchSize);
             long startNanos = System.nanoTime();
-            Hits hits = index.search(queries.get(queryIndex), filters.get(queryIndex), threadCount);
-            answers.accept(createAnswer(lines.get(queryIndex), hits, System.nanoTime() - startNanos));
+            List<Hits> hits = index.searchBatch(queries.subList(start, end), filters.get(start), threadCount);
+            long nanosPerQuery = (System.nanoTime() - startNanos) / hits.size();
+            for (int queryIndex = start; queryIndex < end; queryIndex++) {
+                answers.accept(createAnswer(lines.get(queryIndex), hits.get(queryIndex - start), nanosPerQuery));
+            }
         }
+    }
+
+    private static int findBatchEnd(List<Query> queries, List<RowFilter> filters, int start, int batchSize) {
+        int end = start;
+        long neighbourCount = 0;
+        while (end < queries.size()
+                && end - start < batchSize
+                && neighbourCount < QueryBatchRequest.MAX_NEIGHBOUR_COUNT
+                && queries.get(end) instanceof Query.Knn knn
+                && filters.get(end).equals(filters.get(start))) {
+            neighbourCount += knn.k();
+            end++;
+        }
+        return Math.max(end, start + 1);
     }
 
     /** Evaluates all queries in one pass over the rows. An answer's elapsed time is that of its own arithmetic. */

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -20,6 +21,11 @@ import org.gngtree.core.shard.Manifest;
 public final class LocalIndex implements Closeable {
     /** The instance id of every local index file and row file. {@link #open} identifies them by their subtrees' hashes. */
     public static final String INSTANCE_ID = "local";
+
+    /** Upper estimates of a query's tables and candidates during a scan. */
+    private static final long BATCH_BYTES_PER_QUERY = 128 << 10;
+
+    private static final long BATCH_BYTES_PER_HIT = 600;
 
     private final Manifest manifest;
     private final ShardRouter router;
@@ -112,6 +118,32 @@ public final class LocalIndex implements Closeable {
         List<Hits> parts = new ArrayList<>(List.of(seedHits));
         parts.addAll(searchInParallel(remaining, query, filter, bound, chooseTaskCount(remaining, query, threadCount)));
         return Hits.merge(query, parts);
+    }
+
+    /** Returns the exact answers. If the indexes are resident and the memory suffices, each thread scans for a share of the queries at once. */
+    public List<Hits> searchBatch(List<Query> queries, RowFilter filter, int threadCount) throws IOException {
+        long byteCount = 0;
+        for (Query query : queries) {
+            query.checkDimension(getDimension());
+            byteCount += BATCH_BYTES_PER_QUERY + BATCH_BYTES_PER_HIT * query.getMaxHitCount();
+        }
+        List<Hits> hits = new ArrayList<>();
+        if (queries.size() < Math.max(2, threadCount) || !shards.areAllResident() || byteCount > hitBytes) {
+            for (Query query : queries) {
+                hits.add(search(query, filter, threadCount));
+            }
+            return hits;
+        }
+        checkFilter(filter);
+        List<List<Query>> parts = IntStream.range(0, threadCount)
+                .mapToObj(part ->
+                        queries.subList(part * queries.size() / threadCount, (part + 1) * queries.size() / threadCount))
+                .toList();
+        try (TaskPool pool = new TaskPool(Executors.newFixedThreadPool(threadCount))) {
+            pool.mapAll(parts, part -> shards.searchResidentShards(part, filter))
+                    .forEach(hits::addAll);
+        }
+        return hits;
     }
 
     /** Each task can find as many hits as the whole answer holds, so the memory limits their number. */

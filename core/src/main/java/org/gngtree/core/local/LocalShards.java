@@ -127,7 +127,7 @@ final class LocalShards implements Closeable {
         shards.stream()
                 .filter(shard -> shard < residentIndexes.size())
                 .forEach(shard -> resident.put(shard, residentIndexes.get(shard)));
-        Hits hits = searchIndexes(resident, query, filter, bound);
+        Hits hits = searchIndexes(resident, List.of(query), filter, bound).getFirst();
         BitSet remaining = (BitSet) shards.clone();
         resident.keySet().forEach(remaining::clear);
         for (int shard = remaining.nextSetBit(0); shard >= 0; shard = remaining.nextSetBit(shard + 1)) {
@@ -139,7 +139,11 @@ final class LocalShards implements Closeable {
                         List.of(
                                 hits,
                                 searchIndexes(
-                                        new TreeMap<>(Map.of(shard, readIndex(shard))), query, filter, previousBound)));
+                                                new TreeMap<>(Map.of(shard, readIndex(shard))),
+                                                List.of(query),
+                                                filter,
+                                                previousBound)
+                                        .getFirst()));
             } finally {
                 readPermits.release();
             }
@@ -150,7 +154,15 @@ final class LocalShards implements Closeable {
         return hits;
     }
 
-    private Hits searchIndexes(SortedMap<Integer, ShardIndex> indexes, Query query, RowFilter filter, double bound)
+    /** Searches all resident shards for all {@code queries} in one scan. */
+    List<Hits> searchResidentShards(List<Query> queries, RowFilter filter) throws IOException {
+        SortedMap<Integer, ShardIndex> resident = new TreeMap<>();
+        residentIndexes.forEach(index -> resident.put(resident.size(), index));
+        return searchIndexes(resident, queries, filter, Double.POSITIVE_INFINITY);
+    }
+
+    private List<Hits> searchIndexes(
+            SortedMap<Integer, ShardIndex> indexes, List<Query> queries, RowFilter filter, double bound)
             throws IOException {
         BitSet shards = new BitSet();
         IdentityHashMap<ShardIndex, Integer> shardsByIndex = new IdentityHashMap<>();
@@ -158,13 +170,17 @@ final class LocalShards implements Closeable {
             shards.set(shard);
             shardsByIndex.put(index, shard);
         });
-        ScopedQuery task = ScopedQuery.create(List.copyOf(indexes.values()), query, bound)
-                .withRouter(router, shards)
-                .withRowMasks(loadMasks(indexes, filter));
+        List<ShardIndex> searched = List.copyOf(indexes.values());
+        Map<ShardIndex, RowMask> masks = loadMasks(indexes, filter);
+        List<ScopedQuery> tasks = queries.stream()
+                .map(query -> ScopedQuery.create(searched, query, bound)
+                        .withRouter(router, shards)
+                        .withRowMasks(masks))
+                .toList();
         try {
-            return Objects.requireNonNull(SharedScan.run(List.of(task), new FileStore(shardsByIndex))
-                    .getFirst()
-                    .hits());
+            return SharedScan.run(tasks, new FileStore(shardsByIndex)).stream()
+                    .map(result -> Objects.requireNonNull(result.hits()))
+                    .toList();
         } catch (UncheckedIOException exception) {
             throw exception.getCause();
         }
