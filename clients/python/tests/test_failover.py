@@ -2,8 +2,10 @@
 
 import socket
 import threading
+from collections import Counter
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import Mock
 
 import pytest
 
@@ -75,3 +77,19 @@ def test_wait_for_build_ends_an_attempt_while_the_node_answers_probes():
             client.wait_for_build(1, timeout=0)
 
         assert not refused_paths
+
+
+def test_queries_go_to_the_healthy_endpoints_in_turn(cluster, dataset, monkeypatch):
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        endpoints = [*cluster.endpoints[:2], f"https://127.0.0.1:{unused.getsockname()[1]}"]
+        client = cluster.create_client(endpoints)
+        spy = Mock(wraps=client._sender.send_request)
+        monkeypatch.setattr(client._sender, "send_request", spy)
+
+        for _ in range(30):
+            client.get_dataset(dataset.name).search([0, 0, 0, 0], 1)
+
+    counts = Counter(call.args[0] for call in spy.call_args_list)
+    assert counts[endpoints[2]] == 1
+    assert 13 <= counts[endpoints[1]] <= 15

@@ -36,3 +36,15 @@ def test_each_cluster_id_has_its_own_bound():
 
     assert [revisions.fetch_answers("d", {}, send_query)["revision"] for _ in range(3)] == [9, 2, 9]
     assert [tuple(call.args[0].values()) for call in send_query.call_args_list] == [(), (9, "a"), (2, "b"), (9, "a")]
+
+
+def test_answer_of_a_lagging_node_is_requested_again():
+    send_query = Mock(side_effect=[{"cluster_id": "a", "revision": 3, "version": version} for version in (2, 1, 2, 1)])
+    revisions = KnownRevisions()
+
+    versions = [
+        revisions.fetch_latest_answers("d", fields, send_query)["version"] for fields in ({}, {}, {"version": 1})
+    ]
+
+    assert versions == [2, 2, 1]
+    assert [call.args[0].get("min_version") for call in send_query.call_args_list] == [None, None, 2, None]

@@ -19,7 +19,7 @@ def scan_rows(rows, query):
 
 
 def test_search_equals_the_scan_over_several_batches(dataset, rows, labels):
-    queries = np.random.default_rng(2).normal(size=(300, 4))
+    queries = np.random.default_rng(2).normal(size=(1500, 4))
 
     result = dataset.search(queries, np.int64(7))
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,7 +22,10 @@ _MAX_QUERY_OVERHEAD_BYTES = 128
 _MAX_RESTART_COUNT = 3
 
 # Overlaps the client's encoding and decoding with the searches, and the slowest worker of one batch with the next.
-_CONCURRENT_BATCH_COUNT = 4
+_CONCURRENT_BATCH_COUNT = 6
+
+# The other batches wait for the first one, which selects their version.
+_FIRST_BATCH_SIZE = 8
 
 
 def iterate_neighbors(
@@ -39,20 +43,16 @@ def iterate_neighbors(
         batch = [{"type": "knn", "vector": row, "k": k} for row in rows.tolist()]
         return list(map(parse_hits, send_query("/query-batch", {"queries": batch} | fields)["answers"]))
 
-    if len(queries) <= batch_size:
-        yield from send_batch(queries, version_fields) if len(queries) > 0 else ()
+    if len(queries) == 0:
         return
-    batches = [queries[start : start + batch_size] for start in range(0, len(queries), batch_size)]
+    first_count = len(queries) if len(queries) <= batch_size else min(batch_size, _FIRST_BATCH_SIZE)
+    first_answers = send_batch(queries[:first_count], version_fields)
+    yield from first_answers
+    batches = [queries[start : start + batch_size] for start in range(first_count, len(queries), batch_size)]
     executor = ThreadPoolExecutor(_CONCURRENT_BATCH_COUNT)
     try:
-        # The first batch selects the version of the batches that start after it.
-        started = [executor.submit(send_batch, rows, version_fields) for rows in batches[:_CONCURRENT_BATCH_COUNT]]
-        version = started[0].result()[0].version
-        pinned_fields = {"version": version}
-        started += [executor.submit(send_batch, rows, pinned_fields) for rows in batches[len(started) :]]
-        for rows, future in zip(batches, started, strict=True):
-            answers = future.result()
-            yield from answers if answers[0].version == version else send_batch(rows, pinned_fields)
+        for answers in executor.map(partial(send_batch, fields={"version": first_answers[0].version}), batches):
+            yield from answers
     finally:
         executor.shutdown(wait=False, cancel_futures=True)
 

@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             RebuildCommand.class,
             SweepCommand.class,
             LargeCommand.class,
+            PrintsCommand.class,
             FiltersCommand.class,
             RoutingCommand.class,
             WindowCommand.class,

@@ -55,6 +55,11 @@ final class ConnectionOptions {
         return new GngTreeClient(createClientOptions(endpoints));
     }
 
+    /** Returns a client that sends its queries to {@code queryEndpoints} in turn. */
+    GngTreeClient createSpreadingClient(List<String> queryEndpoints) throws IOException {
+        return new GngTreeClient(createClientOptions(queryEndpoints));
+    }
+
     List<String> selectQueryEndpoints(ClusterApi api) {
         List<String> candidates = !discoverWorkers
                 ? endpoints

@@ -18,7 +18,7 @@ import org.gngtree.api.QueryRequest;
 /** Groups kNN queries into batches within the limits of a node. */
 public final class QueryBatches {
     /** Overlaps the client's encoding and decoding with the searches, and the slowest worker of one batch with the next. */
-    public static final int DEFAULT_CONCURRENCY = 4;
+    public static final int DEFAULT_CONCURRENCY = 6;
 
     private static final int MAX_BODY_BYTES = 1 << 20;
 

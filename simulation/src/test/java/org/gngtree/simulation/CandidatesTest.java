@@ -5,19 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.Candidate;
+import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Filter;
 import org.gngtree.api.GroupBy;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.core.data.Buffers;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
 /** Ranks the groups of eight rows, where row {@code id} is the vector {@code [id]}, so that each vote is evident. */
@@ -94,6 +100,39 @@ class CandidatesTest {
                             .filter(index -> index % 4 >= 2)
                             .mapToObj(index -> new long[] {index, index % 4})
                             .toArray(long[][]::new));
+        });
+    }
+
+    /** Other nodes count most batches, so their values and the filter pass through messages. */
+    @Test
+    void votesOfOtherNodesAddUpAlsoWhileOneIsPaused() {
+        float[][] vectors = new float[1600][];
+        Arrays.setAll(vectors, index -> ALL_ROWS[index % ALL_ROWS.length]);
+        CandidatesRequest.Builder request = groupBy("case")
+                .setVectors(vectors)
+                .setMaxDistance(0.0)
+                .setFilter(Filter.fromJson("{\"case\": {\"not_in\": [10, %d]}}".formatted(LARGE)));
+        List<Candidate> expected = List.of(
+                new Candidate(-1L, 400, null), new Candidate(9L, 200, null), new Candidate(LARGE + 1, 200, null));
+        scenario.runChecks(this::importRows, () -> {
+            SimulatedNode receiver = scenario.cluster.getNode("coordinator-0");
+            Set<String> calledMethods = new HashSet<>();
+            scenario.cluster.addListener(new ClusterListener() {
+                @Override
+                public void observeMessage(
+                        SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                    if (source.equals(receiver)) {
+                        calledMethods.add(method);
+                    }
+                }
+            });
+            CandidateList delegated =
+                    scenario.client.callNode(receiver, api -> api.findCandidates(DATASET, request.build()));
+            assertThat(delegated.candidates()).isEqualTo(expected);
+            assertThat(calledMethods).contains("candidates.count").doesNotContain("query.search");
+
+            scenario.cluster.getNode("worker-1").getMachine().getProcess().pauseProcess();
+            assertThat(findCandidates(request.setTimeoutSeconds(20.0))).isEqualTo(expected);
         });
     }
 

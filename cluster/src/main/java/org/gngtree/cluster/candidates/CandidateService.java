@@ -1,11 +1,17 @@
 package org.gngtree.cluster.candidates;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.Candidate;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesApi;
 import org.gngtree.api.CandidatesRequest;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.column.AnswerColumns;
@@ -21,23 +27,34 @@ import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 
 /**
- * Ranks groups of rows for the vectors of one request. The vectors are searched in batches on one snapshot, and each batch's
- * hits become votes before its memory is released. See journal/candidate-lists.md.
+ * Ranks groups of rows for the vectors of one request. The vectors are searched in batches on one snapshot, by other nodes if there
+ * are several, and each batch's hits become votes before its memory is released. See journal/candidate-lists.md.
  */
 public final class CandidateService implements CandidatesApi {
-    private static final Duration MAX_TIMEOUT = Duration.ofSeconds(CandidatesRequest.MAX_TIMEOUT_SECONDS);
+    static final Duration MAX_TIMEOUT = Duration.ofSeconds(CandidatesRequest.MAX_TIMEOUT_SECONDS);
 
     /** Overlaps the rounds of calls, each of which waits for its slowest worker. */
-    private static final int CONCURRENT_BATCH_COUNT = 4;
+    private static final int MIN_CONCURRENT_BATCH_COUNT = 4;
+
+    /** Every batch calls most workers, so smaller ones would cost more in calls than they save in routing. */
+    private static final int MIN_BATCH_SIZE = 128;
+
+    /** These bound the reply of a delegate, which shares a connection with small queries. */
+    private static final int MAX_DELEGATED_K = 100;
+
+    private static final long MAX_DELEGATED_BYTES = 8 << 20;
 
     private final NodeContext node;
     private final QueryService queries;
     private final ColumnLookup columns;
+    private final VoteDelegation delegation;
 
     public CandidateService(NodeContext node, QueryService queries) {
         this.node = node;
         this.queries = queries;
         this.columns = queries.getColumnLookup();
+        this.delegation = new VoteDelegation(node);
+        delegation.registerHandlers(this::countDelegatedBatch);
     }
 
     @Override
@@ -46,41 +63,100 @@ public final class CandidateService implements CandidatesApi {
         try (Deadline deadline = Deadline.start(node.scheduler(), request.timeoutSeconds(), MAX_TIMEOUT)
                         .cancelOnDisconnect(RequestContext.getCurrent());
                 RequestMemory ownMemory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS)) {
-            SnapshotSearch search = queries.openSearch(dataset, query.scope(), query.queries(), "vectors", deadline);
-            Snapshot snapshot = search.getSnapshot();
-            GroupColumns groupColumns = GroupColumns.resolveColumns(
-                    query.groupBy(),
-                    snapshot.catalog().requireDataset(dataset).getSchema(),
-                    snapshot.catalog()
-                            .requireBuild(snapshot.version().buildId())
-                            .specification()
-                            .labelled());
-            VoteCounter votes = new VoteCounter(
-                    query.includesMatches(), RequestMemory.findCurrent().orElse(ownMemory));
-            Voting voting = new Voting(search, query, groupColumns, votes, deadline);
-            search.runAdmitted(query.queries(), () -> countVotes(voting));
-            return new CandidateList(
-                    snapshot.version().number(),
-                    snapshot.revision(),
-                    votes.listCandidates(query.limit(), query.groupBy().isList()),
-                    deadline.getElapsedNanos() / 1e9,
-                    snapshot.generation(),
-                    node.getClusterId(snapshot.catalog()).toString());
+            Voting voting = startVoting(
+                    dataset, query, deadline, RequestMemory.findCurrent().orElse(ownMemory));
+            voting.search.runAdmitted(query.queries(), () -> countVotes(voting, dataset, request));
+            return createList(
+                    voting,
+                    voting.votes.listCandidates(query.limit(), query.groupBy().isList()));
         }
     }
 
-    private void countVotes(Voting voting) {
+    /** The node that received the request has admitted it. */
+    private CandidateList countDelegatedBatch(String dataset, CandidatesRequest batch, Deadline deadline) {
+        try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
+            Voting voting = startVoting(dataset, CandidateQuery.parseRequest(batch), deadline, memory);
+            countBatch(voting, 0, voting.query.queries());
+            if (memory.getReservedBytes() > MAX_DELEGATED_BYTES) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "the votes exceed " + MAX_DELEGATED_BYTES + " bytes");
+            }
+            return createList(voting, voting.votes.listGroups());
+        }
+    }
+
+    private Voting startVoting(String dataset, CandidateQuery query, Deadline deadline, RequestMemory memory) {
+        SnapshotSearch search = queries.openSearch(dataset, query.scope(), query.queries(), "vectors", deadline);
+        Snapshot snapshot = search.getSnapshot();
+        GroupColumns groupColumns = GroupColumns.resolveColumns(
+                query.groupBy(),
+                snapshot.catalog().requireDataset(dataset).getSchema(),
+                snapshot.catalog()
+                        .requireBuild(snapshot.version().buildId())
+                        .specification()
+                        .labelled());
+
+        return new Voting(search, query, groupColumns, new VoteCounter(query.includesMatches(), memory), deadline);
+    }
+
+    private CandidateList createList(Voting voting, List<Candidate> candidates) {
+        Snapshot snapshot = voting.search.getSnapshot();
+        return new CandidateList(
+                snapshot.version().number(),
+                snapshot.revision(),
+                candidates,
+                voting.deadline.getElapsedNanos() / 1e9,
+                snapshot.generation(),
+                node.getClusterId(snapshot.catalog()).toString());
+    }
+
+    private void countVotes(Voting voting, String dataset, CandidatesRequest request) {
         List<Query> all = voting.query.queries();
-        int maxBatchSize = Math.min(
-                QueryBatchRequest.MAX_QUERY_COUNT,
-                QueryBatchRequest.MAX_NEIGHBOUR_COUNT / all.getFirst().getMaxHitCount());
-        int batchCount = Math.ceilDiv(all.size(), maxBatchSize);
-        node.tasks().mapParallel(IntStream.range(0, batchCount).boxed().toList(), CONCURRENT_BATCH_COUNT, batch -> {
+        int k = all.getFirst().getMaxHitCount();
+        List<String> delegates = k <= MAX_DELEGATED_K ? queries.listFirstHops() : List.of();
+        int concurrency = Math.max(MIN_CONCURRENT_BATCH_COUNT, queries.usesRelays() ? delegates.size() : 0);
+        int maxBatchSize = Math.min(QueryBatchRequest.MAX_QUERY_COUNT, QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k);
+        int batchCount =
+                Math.max(Math.ceilDiv(all.size(), maxBatchSize), Math.min(concurrency, all.size() / MIN_BATCH_SIZE));
+        if (batchCount == 1) {
+            countBatch(voting, 0, all);
+            return;
+        }
+        long firstDelegate = node.scheduler().getRandomLong() >>> 1;
+        node.tasks().mapParallel(IntStream.range(0, batchCount).boxed().toList(), concurrency, batch -> {
             int start = batch * all.size() / batchCount;
-            voting.deadline.abortOnFailure(
-                    () -> countBatch(voting, start, all.subList(start, (batch + 1) * all.size() / batchCount)));
+            int end = (batch + 1) * all.size() / batchCount;
+            voting.deadline.abortOnFailure(() -> {
+                String delegate = delegates.isEmpty()
+                        ? node.getName()
+                        : delegates.get(Math.floorMod(firstDelegate + batch, delegates.size()));
+                if (!tryDelegate(voting, delegate, dataset, request, start, end)) {
+                    countBatch(voting, start, all.subList(start, end));
+                }
+            });
             return true;
         });
+    }
+
+    /** Adds the votes of the vectors from {@code start} below {@code end} if {@code delegate} counts them on the same snapshot. */
+    private boolean tryDelegate(
+            Voting voting, String delegate, String dataset, CandidatesRequest request, int start, int end) {
+        if (delegate.equals(node.getName())) {
+            return false;
+        }
+        Snapshot snapshot = voting.search.getSnapshot();
+        CandidatesRequest batch = request.toBuilder()
+                .setVectors(Arrays.copyOfRange(Objects.requireNonNull(request.vectors()), start, end))
+                .setVersion(snapshot.version().number())
+                .setMinVersion(null)
+                .setMinRevision(snapshot.revision())
+                .setKnownGeneration(snapshot.generation())
+                .build();
+        Optional<CandidateList> reply = delegation
+                .tryDelegate(delegate, dataset, batch, voting.deadline)
+                .filter(list -> Objects.equals(list.revision(), snapshot.revision())
+                        && Objects.equals(list.generation(), snapshot.generation()));
+        reply.ifPresent(list -> voting.votes.addGroups(start, list.candidates()));
+        return reply.isPresent();
     }
 
     private void countBatch(Voting voting, int firstVectorIndex, List<Query> batch) {

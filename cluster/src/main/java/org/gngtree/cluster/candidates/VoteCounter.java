@@ -4,10 +4,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import org.gngtree.api.Candidate;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class VoteCounter {
     private static final Comparator<Group> GROUP_ORDER = Comparator.<Group>comparingInt(group -> -group.score)
             .thenComparing((first, second) -> Arrays.compare(first.values, second.values, VALUE_ORDER));
 
-    private final Map<List<@Nullable Object>, Group> groups = new HashMap<>();
+    private final Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
     private final boolean includesMatches;
     private final RequestMemory memory;
 
@@ -43,15 +44,10 @@ final class VoteCounter {
      */
     synchronized void addVotes(int vectorIndex, long[] ids, @Nullable Object[][] rowValues) {
         for (int rank = 0; rank < ids.length; rank++) {
-            Group group = groups.get(Arrays.asList(rowValues[rank]));
-            if (group == null) {
-                if (Arrays.stream(rowValues[rank]).allMatch(Objects::isNull)) {
-                    continue;
-                }
-                memory.addBytes(estimateBytes(rowValues[rank]));
-                group = new Group(rowValues[rank]);
-                groups.put(Arrays.asList(group.values), group);
+            if (Arrays.stream(rowValues[rank]).allMatch(Objects::isNull)) {
+                continue;
             }
+            Group group = getGroup(rowValues[rank]);
             if (group.lastVectorIndex != vectorIndex) {
                 group.lastVectorIndex = vectorIndex;
                 group.score++;
@@ -63,23 +59,66 @@ final class VoteCounter {
         }
     }
 
-    /** Returns the first {@code limit} candidates. Unless {@code hasListValues}, there is one group column. */
+    /** Adds the result of another counter's {@link #listGroups}, whose vectors begin at {@code firstVectorIndex} and occur nowhere else. */
+    synchronized void addGroups(int firstVectorIndex, List<Candidate> counted) {
+        for (Candidate candidate : counted) {
+            @Nullable Object[] values = ((List<?>) candidate.value()).toArray();
+            // A message decodes a small integer as an Integer.
+            Arrays.setAll(
+                    values, column -> values[column] instanceof Integer number ? Long.valueOf(number) : values[column]);
+            Group group = getGroup(values);
+            group.score += candidate.score();
+            for (long[] match : Objects.requireNonNullElse(candidate.matches(), new long[0][])) {
+                memory.addBytes(MATCH_BYTES);
+                group.matches.add(new long[] {firstVectorIndex + match[0], match[1]});
+            }
+        }
+    }
+
+    /** Returns all groups in the order of their first votes, with lists as their values. */
+    synchronized List<Candidate> listGroups() {
+        return groups.values().stream()
+                .map(group -> createCandidate(group, true))
+                .toList();
+    }
+
+    /** Returns the first {@code limit} candidates, and releases the rest. Unless {@code hasListValues}, there is one group column. */
     synchronized List<Candidate> listCandidates(int limit, boolean hasListValues) {
-        List<Candidate> candidates = new ArrayList<>();
-        long byteCount = 0;
-        for (Group group :
-                groups.values().stream().sorted(GROUP_ORDER).limit(limit).toList()) {
-            // The sort is stable, so the rows of one vector stay in the order of their distances.
-            group.matches.sort(Comparator.comparingLong(match -> match[0]));
-            candidates.add(new Candidate(
-                    hasListValues ? Arrays.asList(group.values) : Objects.requireNonNull(group.values[0]),
-                    group.score,
-                    includesMatches ? group.matches.toArray(long[][]::new) : null));
-            byteCount += estimateBytes(group.values) + group.matches.size() * MATCH_BYTES;
+        PriorityQueue<Group> best = new PriorityQueue<>(GROUP_ORDER.reversed());
+        for (Group group : groups.values()) {
+            if (best.size() < limit) {
+                best.add(group);
+            } else if (GROUP_ORDER.compare(group, best.element()) < 0) {
+                best.remove();
+                best.add(group);
+            }
         }
         groups.clear();
-        memory.retainBytes(byteCount, 0);
-        return candidates;
+        memory.retainBytes(
+                best.stream()
+                        .mapToLong(group -> estimateBytes(group.values) + group.matches.size() * MATCH_BYTES)
+                        .sum(),
+                0);
+        return best.stream()
+                .sorted(GROUP_ORDER)
+                .map(group -> createCandidate(group, hasListValues))
+                .toList();
+    }
+
+    private Group getGroup(@Nullable Object[] values) {
+        return groups.computeIfAbsent(Arrays.asList(values), _ -> {
+            memory.addBytes(estimateBytes(values));
+            return new Group(values);
+        });
+    }
+
+    private Candidate createCandidate(Group group, boolean hasListValues) {
+        // The sort is stable, so the rows of one vector stay in the order of their distances.
+        group.matches.sort(Comparator.comparingLong(match -> match[0]));
+        return new Candidate(
+                hasListValues ? Arrays.asList(group.values) : Objects.requireNonNull(group.values[0]),
+                group.score,
+                includesMatches ? group.matches.toArray(long[][]::new) : null);
     }
 
     private static long estimateBytes(@Nullable Object[] values) {

@@ -233,6 +233,15 @@ public final class QueryService {
                         memory));
     }
 
+    /** Returns the workers to which this node keeps its connections open. */
+    public List<String> listFirstHops() {
+        return routes.listFirstHops();
+    }
+
+    public boolean usesRelays() {
+        return routes.usesRelays(node.getCatalog(), QueryPlan.DEFAULT);
+    }
+
     public ColumnLookup getColumnLookup() {
         return columns;
     }
