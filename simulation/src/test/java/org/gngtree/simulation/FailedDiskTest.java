@@ -219,7 +219,7 @@ class FailedDiskTest {
                         .anyMatch(node -> node.name().equals(failedWorker) && node.alive())) {
                     scripted.client.sleep(Duration.ofSeconds(1));
                 }
-                scripted.client.runWithRetries("remove", api -> api.removeNode(failedWorker, null));
+                scripted.client.runWithRetries("remove", api -> api.removeNode(failedWorker, "remove"));
             }
             scripted.client.sleep(Duration.ofMinutes(5));
 
