@@ -8,6 +8,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | Area | Entry | Decision |
 |---|---|---|
 | Tree | [training-scheme](training-scheme.md) | Synchronous batch GNG and its schedule |
+| | [stable-training](stable-training.md) | Training the upper tree from one sample, so that rows keep their worker |
 | | [determinism](determinism.md) | Integer statistics and bit-identical kernels |
 | | [construction-speed](construction-speed.md) | One-core construction, and packed rows |
 | Build | [root-contention](root-contention.md) | Exchanging statistics against gathering samples |

@@ -8,7 +8,7 @@ removes the conflict: a round only adds to integer statistics. What remains is w
 
 ## Options
 
-Both are built, selected by `--training-plan`, and give the same digest.
+Both were built and gave the same digest, until [stable-training.md](stable-training.md) replaced them.
 
 - **Exchange statistics.** Every partition accumulates in place, and a reduce tree merges each round. A round of one tree
   node is at most 15 KB per worker, and there are 8 rounds, whatever the row count.

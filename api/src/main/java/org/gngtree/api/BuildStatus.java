@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param progress 0 to 1; never decreases, and is 1 only when the build is committed
  * @param waitingReason why the build cannot proceed at present
  * @param networkBytes the bytes that the build sent between nodes, replication included
- * @param networkBytesByPurpose {@code networkBytes} divided into control, statistics (the rounds that exchange them), other training, shuffle and replication
+ * @param networkBytesByPurpose {@code networkBytes} divided into control, training, shuffle and replication
  * @param phaseUsage the processor time, idle time and bytes of the workers in each phase
  */
 public record BuildStatus(

@@ -7,36 +7,18 @@ import org.jspecify.annotations.Nullable;
  * How a build moves its data. Every plan produces the same tree. A null field selects the first constant of its type,
  * which is the fastest in the measurements of the journal entry that it names.
  */
-@JsonIgnoreProperties({"shuffle", "replication"}) // Stored in catalogs up to release 0.4.0.
+@JsonIgnoreProperties({"training", "shuffle", "replication"}) // Stored in catalogs up to release 0.4.0.
 public record ExecutionPlan(
-        @Nullable Training training,
-        @Nullable Placement placement,
-        @Nullable RowFiles rowFiles) {
-    public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null, null);
+        @Nullable Placement placement, @Nullable RowFiles rowFiles) {
+    public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null);
 
     /** Returns the equivalent plan in which each default is null. */
     public ExecutionPlan withoutDefaults() {
-        return new ExecutionPlan(omitDefault(training), omitDefault(placement), omitDefault(rowFiles));
+        return new ExecutionPlan(omitDefault(placement), omitDefault(rowFiles));
     }
 
     private static <T extends Enum<T>> @Nullable T omitDefault(@Nullable T value) {
         return value == null || value == value.getDeclaringClass().getEnumConstants()[0] ? null : value;
-    }
-
-    /** Where the upper tree nodes train. See journal/root-contention.md. */
-    public enum Training {
-        /** Tree nodes gather their samples, except that the root exchanges statistics on more than 512 workers. */
-        AUTOMATIC,
-        /**
-         * Every partition accumulates in place, and a reduce tree merges each round. No rows move, but the statistics
-         * grow with tree nodes times workers, so it suits only a few workers with a slow network.
-         */
-        EXCHANGE_STATISTICS,
-        /**
-         * One worker per tree node fetches the sample of all rounds. It saves the root's barriers, but sends the
-         * root's whole sample to one worker; use it where round trips are long.
-         */
-        GATHER_SAMPLE
     }
 
     /** How a build divides the subtrees whose rows no worker holds yet. See journal/subtree-placement.md. */

@@ -6,12 +6,6 @@ import picocli.CommandLine.Option;
 
 /** The options that select an {@link ExecutionPlan}. They affect the speed of a build, never its tree. */
 final class PlanOptions {
-    @Option(
-            names = "--training-plan",
-            paramLabel = "PLAN",
-            description = "automatic (default), exchange_statistics or gather_sample.")
-    ExecutionPlan.@Nullable Training training;
-
     @Option(names = "--placement-plan", paramLabel = "PLAN", description = "contiguous (default) or scattered.")
     ExecutionPlan.@Nullable Placement placement;
 
@@ -19,6 +13,6 @@ final class PlanOptions {
     ExecutionPlan.@Nullable RowFiles rowFiles;
 
     ExecutionPlan toPlan() {
-        return new ExecutionPlan(training, placement, rowFiles);
+        return new ExecutionPlan(placement, rowFiles);
     }
 }

@@ -55,7 +55,11 @@ public final class Simulation {
         List.of(fileMonitor, trafficMeter, injector).forEach(cluster::addListener);
         LeaseMonitor.startMonitor(cluster);
         for (int index = 0; index < scenario.datasetCount(); index++) {
-            DatasetHistory history = new DatasetHistory(trace, "dataset-" + index, scenario.dimension());
+            DatasetHistory history = new DatasetHistory(
+                    trace,
+                    "dataset-" + index,
+                    scenario.dimension(),
+                    scenario.shape().settings().trainingVariant());
             workloads.add(new DatasetWorkload(cluster, history, buildHistory, builds, scenario.rowCount()));
         }
     }

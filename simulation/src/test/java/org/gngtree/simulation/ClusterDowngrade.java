@@ -37,7 +37,12 @@ final class ClusterDowngrade {
     static void useFirstIndexFormat(SimulatedCluster cluster) {
         cluster.rewriteProposals(command -> command instanceof BuildCommands.StartBuild start
                 ? new BuildCommands.StartBuild(
-                        start.buildId(), start.subtreeRowLimit(), start.contentHash(), start.rowFileFormat(), null)
+                        start.buildId(),
+                        start.subtreeRowLimit(),
+                        start.contentHash(),
+                        start.rowFileFormat(),
+                        null,
+                        null)
                 : command);
     }
 

@@ -22,8 +22,7 @@ class DamagedInputTest {
             scripted.builds.awaitBuild(
                     rowFiles == ExecutionPlan.RowFiles.NONE
                             ? scripted.builds.submitBuild(
-                                    scripted.dataset,
-                                    new BuildRequest(1L, null, 50, new ExecutionPlan(null, null, rowFiles)))
+                                    scripted.dataset, new BuildRequest(1L, null, 50, new ExecutionPlan(null, rowFiles)))
                             : scripted.builds.submitBuildWithRowFiles(scripted.dataset));
             scripted.convergence.awaitStorage();
             Blob chunk = scripted.cluster.getCommittedCatalog().blobs().values().stream()

@@ -129,7 +129,7 @@ class IdGapsTest {
 
     private void buildAndCheck(ExecutionPlan.RowFiles rowFiles) {
         BuildRequest request = new BuildRequest(
-                PARAMETERS.seed(), 3 * CHUNK_COUNT, PARAMETERS.leafSize(), new ExecutionPlan(null, null, rowFiles));
+                PARAMETERS.seed(), 3 * CHUNK_COUNT, PARAMETERS.leafSize(), new ExecutionPlan(null, rowFiles));
         long buildId = client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, rowFiles.name()))
                 .id();
         scenario.scripted.convergence.waitUntilResolved(

@@ -238,6 +238,6 @@ class RepeatedRequestTest {
     }
 
     private static BuildRequest createBuild(ExecutionPlan.RowFiles rowFiles) {
-        return new BuildRequest(null, null, null, new ExecutionPlan(null, null, rowFiles));
+        return new BuildRequest(null, null, null, new ExecutionPlan(null, rowFiles));
     }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class RetiredVersionTest {
     private static final QueryRequest QUERY = QueryRequest.createKnn(new float[2], 100);
     private static final BuildRequest BUILD =
-            new BuildRequest(null, null, null, new ExecutionPlan(null, null, ExecutionPlan.RowFiles.NONE));
+            new BuildRequest(null, null, null, new ExecutionPlan(null, ExecutionPlan.RowFiles.NONE));
 
     private final ScriptedCluster scripted = new ScriptedCluster();
     private final SimulatedCluster cluster = scripted.cluster;

@@ -83,7 +83,7 @@ final class RowFileScenario {
 
     long submitBuild(ExecutionPlan.RowFiles rowFiles) {
         return scripted.builds.submitBuild(
-                scripted.dataset, new BuildRequest(1L, null, 32, new ExecutionPlan(null, null, rowFiles)));
+                scripted.dataset, new BuildRequest(1L, null, 32, new ExecutionPlan(null, rowFiles)));
     }
 
     /** Returns within a millisecond of the commit. */
@@ -110,7 +110,7 @@ final class RowFileScenario {
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
         cluster.rewriteLog(command -> command instanceof BuildCommands.StartBuild start
                 ? new BuildCommands.StartBuild(
-                        start.buildId(), start.subtreeRowLimit(), start.contentHash(), null, null)
+                        start.buildId(), start.subtreeRowLimit(), start.contentHash(), null, null, null)
                 : command);
         cluster.getNodes().forEach(cluster::startNode);
         submission.join();

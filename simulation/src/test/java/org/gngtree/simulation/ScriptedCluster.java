@@ -65,7 +65,8 @@ final class ScriptedCluster {
         cluster.addListener(fileMonitor);
         client = new Client(cluster);
         convergence = new Convergence(cluster, fileMonitor);
-        dataset = new DatasetHistory(loop.getTrace(), "dataset", dimension);
+        dataset = new DatasetHistory(
+                loop.getTrace(), "dataset", dimension, shape.settings().trainingVariant());
         buildHistory = new BuildHistory(loop.getTrace());
         builds = new BuildClient(cluster, buildHistory);
         importer = new Importer(cluster, dataset);

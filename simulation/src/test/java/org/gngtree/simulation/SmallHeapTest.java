@@ -20,7 +20,6 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
-import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.build.workspace.BuildSizing;
@@ -37,6 +36,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -97,7 +97,7 @@ class SmallHeapTest {
         ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
         scripted.runScenario(() -> {
             importAndBuild(scripted, 4 * TENTH_HEAP_ROW_COUNT);
-            awaitCommit(scripted, submitBuild(scripted, 2, null));
+            awaitCommit(scripted, submitBuild(scripted, 2));
             openedNames.clear();
             LongStream.of(1, 2, 1, 2).forEach(version -> requireAnswers(scripted, version));
             assertThat(openedNames).anyMatch(BlobKind.INDEX::matchesName);
@@ -112,7 +112,7 @@ class SmallHeapTest {
             assertThat(peakBytesByPool.get("shard_cache")).isGreaterThan(HEAP_BYTES / 3);
             scripted.client.sleep(Duration.ofSeconds(10));
             peakBytesByPool.clear();
-            awaitCommit(scripted, submitBuild(scripted, 2, null));
+            awaitCommit(scripted, submitBuild(scripted, 2));
             assertThat(peakBytesByPool.get("build_cache")).isGreaterThan(HEAP_BYTES / 8);
         });
     }
@@ -155,7 +155,7 @@ class SmallHeapTest {
         ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
         scripted.runScenario(() -> {
             importAndBuild(scripted, 14 * TENTH_HEAP_ROW_COUNT);
-            long buildId = submitBuild(scripted, 2, null);
+            long buildId = submitBuild(scripted, 2);
             while (!scripted.builds.getStatus(buildId).state().isFinal()) {
                 requireAnswer(scripted, QueryRequest.createKnn(new float[2], 10));
             }
@@ -171,11 +171,11 @@ class SmallHeapTest {
 
     @ParameterizedTest
     @EnumSource
-    void sampleThatExceedsTheBuildCacheGivesTheSameTree(ExecutionPlan.Training training) {
-        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+    void sampleThatExceedsTheBuildCacheGivesTheSameTree(TrainingVariant variant) {
+        ScriptedCluster scripted = createCluster(createSettings(1, HEAP_BYTES).withTrainingVariant(variant));
         scripted.runScenario(() -> {
             scripted.importer.uploadDistinctRows(40_000);
-            awaitCommit(scripted, submitBuild(scripted, 1, training));
+            awaitCommit(scripted, submitBuild(scripted, 1));
             long limitBytes = budgets.getFirst().getLimitBytes(MemoryPool.BUILD_CACHE);
             assertThat(peakBytesByPool.get("build_cache")).isBetween(limitBytes * 9 / 10, limitBytes);
         });
@@ -187,7 +187,7 @@ class SmallHeapTest {
         ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
         scripted.runScenario(() -> {
             scripted.importer.uploadDistinctRows(4 * TENTH_HEAP_ROW_COUNT);
-            long buildId = submitBuild(scripted, 1, null);
+            long buildId = submitBuild(scripted, 1);
             awaitCommit(scripted, buildId);
 
             long rowLimit =
@@ -211,7 +211,7 @@ class SmallHeapTest {
         });
         scripted.runScenario(() -> {
             scripted.importer.uploadDistinctRows(5 * TENTH_HEAP_ROW_COUNT);
-            long buildId = submitBuild(scripted, 1, null);
+            long buildId = submitBuild(scripted, 1);
             while (worker.getMachine().getProcess().isAlive()) {
                 scripted.client.sleep(Duration.ofMillis(10));
             }
@@ -295,7 +295,7 @@ class SmallHeapTest {
         });
         scripted.runScenario(() -> {
             scripted.importer.uploadDistinctRows(TENTH_HEAP_ROW_COUNT);
-            long buildId = submitBuild(scripted, 1, null);
+            long buildId = submitBuild(scripted, 1);
             while (reservations.isEmpty()) {
                 scripted.client.sleep(Duration.ofMillis(10));
             }
@@ -350,7 +350,7 @@ class SmallHeapTest {
         scripted.client.callWithRetries(
                 "set the retention", api -> api.setRetention(scripted.dataset.getName(), versionCount, "retention"));
         for (int seed = 1; seed <= versionCount; seed++) {
-            awaitCommit(scripted, submitBuild(scripted, seed, null));
+            awaitCommit(scripted, submitBuild(scripted, seed));
         }
     }
 
@@ -367,12 +367,11 @@ class SmallHeapTest {
 
     private static void importAndBuild(ScriptedCluster scripted, int rowCount) {
         scripted.importer.uploadDistinctRows(rowCount);
-        awaitCommit(scripted, submitBuild(scripted, 1, null));
+        awaitCommit(scripted, submitBuild(scripted, 1));
     }
 
-    private static long submitBuild(ScriptedCluster scripted, long seed, ExecutionPlan.@Nullable Training training) {
-        return scripted.builds.submitBuild(
-                scripted.dataset, new BuildRequest(seed, null, LEAF_SIZE, new ExecutionPlan(training, null, null)));
+    private static long submitBuild(ScriptedCluster scripted, long seed) {
+        return scripted.builds.submitBuild(scripted.dataset, new BuildRequest(seed, null, LEAF_SIZE));
     }
 
     private static void awaitCommit(ScriptedCluster scripted, long buildId) {
@@ -428,8 +427,11 @@ class SmallHeapTest {
     }
 
     private ScriptedCluster createCluster(int workerCount, long heapBytes) {
-        ScriptedCluster scripted =
-                new ScriptedCluster(this::startNode, createShape(createSettings(workerCount, heapBytes)));
+        return createCluster(createSettings(workerCount, heapBytes));
+    }
+
+    private ScriptedCluster createCluster(ClusterSettings settings) {
+        ScriptedCluster scripted = new ScriptedCluster(this::startNode, createShape(settings));
         scripted.cluster.addListener(new ClusterListener() {
             @Override
             public void observeMessage(

@@ -15,6 +15,8 @@ import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.shard.SubtreeSummary;
+import org.gngtree.core.shuffle.NodeStatistics;
+import org.gngtree.core.tree.AssignedRows;
 import org.gngtree.core.tree.Hyperbox;
 import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.SubtreeBuilder;
@@ -38,12 +40,16 @@ final class SyntheticManifest {
         int[] nodeIds = new int[rowCount];
         while (tree.getOpenNodeIds().length > 0) {
             RowGroups groups = RowGroups.sort(nodeIds, tree.getTreeNodeCount(), 0);
-            Level level = tree.createLevel(Arrays.stream(tree.getOpenNodeIds())
-                    .parallel()
-                    .mapToObj(nodeId -> trainSplitter(copyRows(sample, groups, nodeId, MAX_TRAINING_ROW_COUNT)))
-                    .toList());
+            Level level = new Level(
+                    tree.getOpenNodeIds(),
+                    Arrays.stream(tree.getOpenNodeIds())
+                            .parallel()
+                            .mapToObj(nodeId -> trainSplitter(copyRows(sample, groups, nodeId, MAX_TRAINING_ROW_COUNT)))
+                            .toList(),
+                    tree.getTreeNodeCount());
             level.assignRows(sample, nodeIds);
-            tree = tree.grow(level, level.countChildren(row -> row, nodeIds));
+            tree = tree.grow(
+                    List.of(level), NodeStatistics.countRows(new AssignedRows(sample, nodeIds), List.of(level)));
         }
         RowGroups groups = RowGroups.sort(nodeIds, tree.getTreeNodeCount(), 0);
         ShardPlan plan = ShardPlan.pack(tree, subtreeRowLimit);

@@ -155,7 +155,7 @@ public final class BuildQueue {
         Build.Specification specification = build.specification();
         long limit = BuildSizing.chooseSubtreeRowLimit(
                 node,
-                specification.toTreeParameters(),
+                build.resolveTreeParameters(),
                 specification.rowCount(),
                 catalog.requireDataset(specification.dataset()).dimension(),
                 BuildColumns.fromCatalog(catalog, build));
@@ -164,7 +164,8 @@ public final class BuildQueue {
                 limit,
                 catalog.computeContentHash(build.id(), limit),
                 RowFileFormat.WITH_IDS,
-                catalog.resolveFeatureLevel()));
+                catalog.resolveFeatureLevel(),
+                node.settings().trainingVariant()));
         return true;
     }
 
@@ -178,7 +179,7 @@ public final class BuildQueue {
         int replicaCount = services.replicator.getPlacement(catalog).getReplicaCount();
         long rowCount = specification.rowCount();
         long requiredBytes =
-                BuildSizing.estimateDiskBytes(specification.toTreeParameters(), rowCount, dimension, replicaCount)
+                BuildSizing.estimateDiskBytes(build.resolveTreeParameters(), rowCount, dimension, replicaCount)
                         + RowFilePlan.fromExecutionPlan(specification.plan()).estimateDiskBytes(rowCount, dimension)
                         + BuildColumns.fromCatalog(catalog, build).estimateEncodedBytes(rowCount) * (replicaCount + 1);
         return space.getTotalBytes() >= requiredBytes

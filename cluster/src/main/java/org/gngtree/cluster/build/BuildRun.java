@@ -70,7 +70,10 @@ final class BuildRun {
     }
 
     private void buildVersion() {
-        UpperTree tree = grower.growTree(this::checkActive);
+        UpperTree tree = grower.growTree(this::checkActive, levels -> {
+            progress.advanceTo(BuildPhase.PARTITION, 0);
+            return services.shuffle.assignRows(workspace, job, levels).getStatistics();
+        });
         progress.advanceTo(BuildPhase.PARTITION, 0);
         buildAndPublish(job, tree);
     }

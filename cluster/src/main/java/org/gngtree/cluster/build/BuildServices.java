@@ -50,7 +50,7 @@ public final class BuildServices {
         workspaces = new Workspaces(files);
         sourceChooser = new SourceChooser(files);
         shuffle = new Shuffle(node, store, workspaces, recorder);
-        levelTrainer = new LevelTrainer(node, workspaces, shuffle, recorder);
+        levelTrainer = new LevelTrainer(files, workspaces, recorder);
         checkpoints = new CheckpointStore(node.scheduler(), transfer, replicator);
         shardBuilder = new ShardBuilder(node, workspaces, store, replicator, shuffle, recorder, versionLoader);
     }

@@ -29,6 +29,7 @@ import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.UpperTree;
+import org.gngtree.core.tree.UpperTreeDriver;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,11 +105,10 @@ public final class ManifestRebuilder {
     }
 
     private UpperTree trainUpperTree(Catalog catalog, BuildJob job, Workspace workspace) {
-        UpperTree tree = UpperTreeGrower.createRoot(catalog, job, workspace);
-        while (tree.getOpenNodeIds().length > 0) {
-            tree = services.levelTrainer.addLevel(workspace, job, tree, () -> checkActive(job));
-        }
-        return tree;
+        return new UpperTreeDriver(UpperTreeGrower.createRoot(catalog, job, workspace))
+                .growTree(
+                        services.levelTrainer.createExecutor(workspace, job, () -> checkActive(job), null),
+                        UpperTreeDriver.Listener.NONE);
     }
 
     private void checkActive(BuildJob job) {

@@ -10,6 +10,7 @@ import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.rows.RowFileFormat;
 import org.gngtree.core.shard.IndexFormat;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     queued, and for a build that a release before 0.4.0 started
  * @param featureLevel the active level when the build started. It selects the formats of all its files and task outputs, also
  *     after an upgrade is finalized, so that a repeated task writes the same bytes. Null while queued, and up to catalog format 5
+ * @param trainingVariant fixed when the build starts; null while queued, and up to catalog format 5
  * @param checkpoint the newest stored upper tree
  * @param version set by the entry that publishes the tree; the build is reported as committed once nodes serve it
  * @param sources null if the build reads only chunks, or is final
@@ -36,6 +38,7 @@ public record Build(
         @Nullable Long contentHash,
         @Nullable RowFileFormat rowFileFormat,
         @Nullable Integer featureLevel,
+        @Nullable TrainingVariant trainingVariant,
         Progress progress,
         @Nullable Checkpoint checkpoint,
         @Nullable Version version,
@@ -58,7 +61,19 @@ public record Build(
         return featureLevel == null ? IndexFormat.MONOLITHIC : IndexFormat.RELOCATABLE;
     }
 
-    Build withStart(long limit, @Nullable Long hash, @Nullable RowFileFormat format, @Nullable Integer level) {
+    public TreeParameters resolveTreeParameters() {
+        return new TreeParameters(
+                specification.seed,
+                specification.leafSize,
+                Objects.requireNonNullElse(trainingVariant, TrainingVariant.BATCHED));
+    }
+
+    Build withStart(
+            long limit,
+            @Nullable Long hash,
+            @Nullable RowFileFormat format,
+            @Nullable Integer level,
+            @Nullable TrainingVariant variant) {
         return new Build(
                 id,
                 specification,
@@ -67,6 +82,7 @@ public record Build(
                 hash,
                 format,
                 level,
+                variant,
                 progress,
                 checkpoint,
                 version,
@@ -83,6 +99,7 @@ public record Build(
                 contentHash,
                 rowFileFormat,
                 featureLevel,
+                trainingVariant,
                 newProgress,
                 checkpoint,
                 version,
@@ -99,6 +116,7 @@ public record Build(
                 contentHash,
                 rowFileFormat,
                 featureLevel,
+                trainingVariant,
                 progress,
                 newCheckpoint,
                 version,
@@ -115,6 +133,7 @@ public record Build(
                 contentHash,
                 rowFileFormat,
                 featureLevel,
+                trainingVariant,
                 progress,
                 checkpoint,
                 version,
@@ -131,6 +150,7 @@ public record Build(
                 contentHash,
                 rowFileFormat,
                 featureLevel,
+                trainingVariant,
                 progress,
                 checkpoint,
                 newVersion,
@@ -152,6 +172,7 @@ public record Build(
                 contentHash,
                 rowFileFormat,
                 featureLevel,
+                trainingVariant,
                 finalProgress,
                 null,
                 version,
@@ -207,10 +228,6 @@ public record Build(
         /** Returns the revision up to which the build omits deleted rows. */
         public long resolveRevision() {
             return Objects.requireNonNullElse(revision, 0L);
-        }
-
-        public TreeParameters toTreeParameters() {
-            return new TreeParameters(seed, leafSize);
         }
     }
 

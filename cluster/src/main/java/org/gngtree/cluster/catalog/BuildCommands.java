@@ -9,6 +9,7 @@ import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.rows.RowFileFormat;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,7 @@ public final class BuildCommands {
             Build.Progress progress = new Build.Progress(0, BuildPhase.QUEUED.getName(), null, Map.of());
             long id = editor.allocateId();
             editor.putBuild(new Build(
-                    id, specification, BuildState.QUEUED, 0, null, null, null, progress, null, null, null, null));
+                    id, specification, BuildState.QUEUED, 0, null, null, null, null, progress, null, null, null, null));
             return id;
         }
     }
@@ -116,13 +117,15 @@ public final class BuildCommands {
             long subtreeRowLimit,
             @Nullable Long contentHash,
             @Nullable RowFileFormat rowFileFormat,
-            @Nullable Integer featureLevel)
+            @Nullable Integer featureLevel,
+            @Nullable TrainingVariant trainingVariant)
             implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Build build = requireActiveBuild(editor, buildId);
             if (build.state() == BuildState.QUEUED) {
-                editor.putBuild(build.withStart(subtreeRowLimit, contentHash, rowFileFormat, featureLevel));
+                editor.putBuild(
+                        build.withStart(subtreeRowLimit, contentHash, rowFileFormat, featureLevel, trainingVariant));
             }
             return 0;
         }

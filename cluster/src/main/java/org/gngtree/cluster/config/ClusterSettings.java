@@ -4,9 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import org.gngtree.api.ImportSession;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.core.gng.TrainingVariant;
 
 /**
- * The settings of a node. None of them affects the tree.
+ * The settings of a node. Only {@code trainingVariant} affects the tree.
  *
  * @param coordinatorAddresses transport addresses at which the node first looks for the leader
  * @param initialWorkerCount the configured number of workers, which gives a new cluster its replica count
@@ -17,6 +18,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
  * @param reduceFanOut the number of children per node of a reduce tree
  * @param repairDelay how long a worker is unresponsive before its replicas are recreated elsewhere
  * @param scrubInterval the pause between two checks of all local files
+ * @param trainingVariant that of the builds which this node starts as the leader. No configuration sets it; tests do
  */
 public record ClusterSettings(
         List<String> coordinatorAddresses,
@@ -28,7 +30,32 @@ public record ClusterSettings(
         int reduceFanOut,
 
         Duration repairDelay,
-        Duration scrubInterval) {
+        Duration scrubInterval,
+        TrainingVariant trainingVariant) {
+
+    /** Creates settings with the training variant of production. */
+    public ClusterSettings(
+            List<String> coordinatorAddresses,
+            int initialWorkerCount,
+            long memoryBytes,
+            int maxChunkBytes,
+            long maxSubtreeBytes,
+            int transferBytes,
+            int reduceFanOut,
+            Duration repairDelay,
+            Duration scrubInterval) {
+        this(
+                coordinatorAddresses,
+                initialWorkerCount,
+                memoryBytes,
+                maxChunkBytes,
+                maxSubtreeBytes,
+                transferBytes,
+                reduceFanOut,
+                repairDelay,
+                scrubInterval,
+                TrainingVariant.STABLE);
+    }
 
     /** Returns the production settings. */
     public static ClusterSettings createDefault(
@@ -45,6 +72,20 @@ public record ClusterSettings(
                 Duration.ofHours(6));
     }
 
+    public ClusterSettings withTrainingVariant(TrainingVariant variant) {
+        return new ClusterSettings(
+                coordinatorAddresses,
+                initialWorkerCount,
+                memoryBytes,
+                maxChunkBytes,
+                maxSubtreeBytes,
+                transferBytes,
+                reduceFanOut,
+                repairDelay,
+                scrubInterval,
+                variant);
+    }
+
     /** Returns a copy with other repair and scrub timing. */
     public ClusterSettings withMaintenance(Duration newRepairDelay, Duration newScrubInterval) {
         return new ClusterSettings(
@@ -56,6 +97,7 @@ public record ClusterSettings(
                 transferBytes,
                 reduceFanOut,
                 newRepairDelay,
-                newScrubInterval);
+                newScrubInterval,
+                trainingVariant);
     }
 }

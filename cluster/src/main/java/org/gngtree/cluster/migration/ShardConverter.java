@@ -85,7 +85,7 @@ public final class ShardConverter {
         Manifest manifest = manifests.getManifest(catalog, key.id()).manifest();
         ShardSummary summary = manifest.getSummary(shardIndex);
         long expectedBytes = BuildSizing.estimateIndexBytes(
-                build.specification().toTreeParameters(),
+                build.resolveTreeParameters(),
                 summary.getRowCount(),
                 manifest.getUpperTree().getDimension());
         try (TemporaryFile file = store.createTemporaryFile(expectedBytes)) {

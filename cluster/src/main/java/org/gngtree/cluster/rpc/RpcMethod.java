@@ -31,7 +31,6 @@ public record RpcMethod<Q, R>(
         LIVENESS(Transport.TrafficClass.LIVENESS),
         QUERY(Transport.TrafficClass.INTERACTIVE),
         LARGE_QUERY(Transport.TrafficClass.BULK),
-        STATISTICS(Transport.TrafficClass.BULK),
         TRAINING(Transport.TrafficClass.BULK),
         SHUFFLE(Transport.TrafficClass.BULK),
         REPLICATION(Transport.TrafficClass.BULK);

@@ -66,9 +66,6 @@ public enum MemoryPool {
     /** The largest subtree that one worker builds. */
     public static final double SUBTREE_FRACTION = 1.0 / 16;
 
-    /** A build keeps its input on the heap if a worker's even share of it is at most this. */
-    public static final double RESIDENT_INPUT_FRACTION = 1.0 / 6;
-
     /** The part of {@link #BUILD_CACHE} that resident rows may take, which leaves room for tree node ids and samples. */
     public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
 

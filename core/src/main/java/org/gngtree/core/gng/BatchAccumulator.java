@@ -1,94 +1,101 @@
 package org.gngtree.core.gng;
 
+import java.util.Arrays;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.TrainingSchedule.Phase;
 import org.gngtree.core.gng.TrainingSchedule.Round;
 import org.gngtree.core.kernel.Hashes;
-import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.kernel.NearestCentreFinder;
+import org.jspecify.annotations.Nullable;
 
-/** Computes the statistics of rows against frozen neurons. */
+/** One round of training: it collects the statistics of a batch against frozen neurons, in any order, and then updates them. */
 final class BatchAccumulator {
     /** Quantized squared distances saturate here, at about 256 typical distances, so int64 sums cannot overflow. */
     private static final double MAX_ERROR = 0x1p40;
 
-    private final long roundKey;
+    private final Round round;
     private final NeuronGraph graph;
-    private final RowBlock rows;
-    private final RoundStatistics statistics;
-    private final NearestCentreFinder finder;
+    private final NeuronStatistics[] neurons;
+    /** Null while seeding. */
+    private final @Nullable NearestCentreFinder finder;
+
+    private final @Nullable CellCuts cuts;
     private final float scale;
     private final boolean includeSecond;
 
-    private BatchAccumulator(Round round, NeuronGraph graph, RowBlock rows) {
-        this.roundKey = round.key();
+    BatchAccumulator(Round round, NeuronGraph graph) {
+        boolean isSeeding = round.phase() == Phase.SEEDING;
+        this.round = round;
         this.graph = graph;
-        this.rows = rows;
-        this.statistics = new RoundStatistics(round.key(), graph.getNeuronCount(), rows.getDimension());
-        this.finder = new NearestCentreFinder(graph.toCentreSet());
-        this.scale = graph.computeScale();
-        this.includeSecond = round.phase() == Phase.GROWTH && graph.getNeuronCount() > 1;
+        this.neurons = new NeuronStatistics[isSeeding ? round.targetNeuronCount() : graph.getNeuronCount()];
+        Arrays.setAll(neurons, _ -> new NeuronStatistics(graph.getDimension()));
+        this.finder = isSeeding ? null : new NearestCentreFinder(graph.toCentreSet());
+        this.cuts = round.phase() == Phase.BISECTION ? new CellCuts(round.key(), graph) : null;
+        this.scale = isSeeding ? 0 : graph.computeScale();
+        this.includeSecond = round.phase().insertsNeurons() && graph.getNeuronCount() > 1;
     }
 
-    /** Returns the statistics of the rows at the first {@code rowCount} of {@code rowIndexes}. */
-    static RoundStatistics accumulate(Round round, NeuronGraph graph, RowBlock rows, int[] rowIndexes, int rowCount) {
-        if (round.phase() == Phase.SEEDING) {
-            return chooseSeeds(round, rows, rowIndexes, rowCount);
+    void addRows(RowBlock rows, int[] rowIndexes) {
+        if (finder == null) {
+            offerSeeds(rows, rowIndexes);
+            return;
         }
-        BatchAccumulator accumulator = new BatchAccumulator(round, graph, rows);
-        for (int start = 0; start < rowCount; start += NearestCentreFinder.BATCH_SIZE) {
-            int slotCount = Math.min(NearestCentreFinder.BATCH_SIZE, rowCount - start);
-            accumulator.finder.matchRows(rows.getValues(), rowIndexes, start, slotCount, accumulator.includeSecond);
-            accumulator.addResiduals(rowIndexes, start, slotCount);
-            if (round.phase() == Phase.GROWTH) {
-                accumulator.addErrors(rowIndexes, start, slotCount);
+        for (int start = 0; start < rowIndexes.length; start += NearestCentreFinder.BATCH_SIZE) {
+            int slotCount = Math.min(NearestCentreFinder.BATCH_SIZE, rowIndexes.length - start);
+            finder.matchRows(rows.getValues(), rowIndexes, start, slotCount, includeSecond);
+            addResiduals(finder, rows, rowIndexes, start, slotCount);
+            if (round.phase().insertsNeurons()) {
+                addErrors(finder, rows, rowIndexes, start, slotCount);
             }
         }
-        return accumulator.statistics;
     }
 
-    /** Adds the rows that {@link #finder} has just matched to their winners' counts and residual sums. */
-    private void addResiduals(int[] rowIndexes, int start, int slotCount) {
+    /** Returns the neurons after this round, and leaves the frozen ones unchanged. */
+    NeuronGraph updateGraph() {
+        for (int neuron = 0; cuts != null && neuron < neurons.length; neuron++) {
+            neurons[neuron].halfOffset = cuts.computeHalfOffset(neuron, neurons[neuron].residuals);
+        }
+        return GngUpdate.apply(round, graph, Arrays.asList(neurons));
+    }
+
+    /** Adds the rows that {@code matches} has just matched to their winners' residual sums. */
+    private void addResiduals(NearestCentreFinder matches, RowBlock rows, int[] rowIndexes, int start, int slotCount) {
         for (int slot = 0; slot < slotCount; slot++) {
-            int winner = finder.getNearestCentre(slot);
-            NeuronStatistics neuron = statistics.getNeuron(winner);
-            neuron.winCount++;
+            int winner = matches.getNearestCentre(slot);
             int offset = rowIndexes[start + slot] * rows.getDimension();
-            Kernels.addResiduals(rows.getValues(), offset, graph.getCentre(winner), scale, neuron.residualSums);
+            neurons[winner].residuals.addRow(rows.getValues(), offset, graph.getCentre(winner), scale);
         }
     }
 
-    /** Adds the same rows to their winners' errors, insertion candidates, utilities and edges. */
-    private void addErrors(int[] rowIndexes, int start, int slotCount) {
+    /** Adds the same rows to their winners' errors, cuts or insertion candidates, utilities and edges. */
+    private void addErrors(NearestCentreFinder matches, RowBlock rows, int[] rowIndexes, int start, int slotCount) {
         double errorScale = (double) scale * scale;
         for (int slot = 0; slot < slotCount; slot++) {
             int row = rowIndexes[start + slot];
-            long id = rows.getIds()[row];
-            double distance = finder.getNearestDistance(slot);
-            NeuronStatistics neuron = statistics.getNeuron(finder.getNearestCentre(slot));
+            double distance = matches.getNearestDistance(slot);
+            NeuronStatistics neuron = neurons[matches.getNearestCentre(slot)];
             neuron.error += quantizeError(distance * errorScale);
-            // Dividing by a uniform variate picks a row with probability about proportional to its distance.
-            double priority = distance / toUniform(Hashes.combine(roundKey, id));
-            neuron.offerCandidate(priority, id, rows.getValues(), row * rows.getDimension());
+            if (cuts != null) {
+                cuts.addRow(matches.getNearestCentre(slot), rows.getValues(), row * rows.getDimension());
+            } else {
+                // Dividing by a uniform variate picks a row with probability about proportional to its distance.
+                double priority = distance / toUniform(Hashes.combine(round.key(), rows.getId(row)));
+                neuron.offerCandidate(priority, rows.getId(row), rows.getValues(), row * rows.getDimension());
+            }
             if (includeSecond) {
-                neuron.utility += quantizeError((finder.getSecondDistance(slot) - distance) * errorScale);
-                neuron.secondNeurons |= 1 << finder.getSecondCentre(slot);
+                neuron.utility += quantizeError((matches.getSecondDistance(slot) - distance) * errorScale);
+                neuron.secondNeurons |= 1 << matches.getSecondCentre(slot);
             }
         }
     }
 
     /** Offers each row to a random initial neuron with a random priority. */
-    private static RoundStatistics chooseSeeds(Round round, RowBlock rows, int[] rowIndexes, int rowCount) {
-        RoundStatistics statistics = new RoundStatistics(round.key(), round.targetNeuronCount(), rows.getDimension());
-        for (int index = 0; index < rowCount; index++) {
-            int row = rowIndexes[index];
-            long id = rows.getIds()[row];
-            long hash = Hashes.combine(round.key(), id);
-            statistics
-                    .getNeuron(Math.floorMod((int) hash, round.targetNeuronCount()))
-                    .offerCandidate(toUniform(hash), id, rows.getValues(), row * rows.getDimension());
+    private void offerSeeds(RowBlock rows, int[] rowIndexes) {
+        for (int row : rowIndexes) {
+            long hash = Hashes.combine(round.key(), rows.getId(row));
+            neurons[Math.floorMod((int) hash, neurons.length)].offerCandidate(
+                    toUniform(hash), rows.getId(row), rows.getValues(), row * rows.getDimension());
         }
-        return statistics;
     }
 
     private static long quantizeError(double scaledError) {
@@ -96,7 +103,7 @@ final class BatchAccumulator {
     }
 
     /** Maps the high half of {@code hash} to (0, 1]. */
-    private static double toUniform(long hash) {
+    static double toUniform(long hash) {
         return ((hash >>> 32) + 1) * 0x1p-32;
     }
 }

@@ -3,9 +3,11 @@ package org.gngtree.core.gng;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.gngtree.core.gng.TrainingSchedule.Phase;
 import org.gngtree.core.gng.TrainingSchedule.Round;
+import org.gngtree.core.kernel.Hashes;
 
-/** The update step of batch growing neural gas: a pure function of the neurons and the merged statistics of a round. */
+/** The update step of batch growing neural gas: a pure function of the neurons and the statistics of a round. */
 final class GngUpdate {
     /** The weight of a row in the mean of its winner's neighbours, relative to its weight in the winner's mean. */
     private static final double NEIGHBOUR_WEIGHT = 0.01;
@@ -26,26 +28,24 @@ final class GngUpdate {
     private final NeuronGraph graph;
 
     /** The statistics of the surviving neurons, by their current index in {@link #graph}. */
-    private final List<NeuronStatistics> neurons = new ArrayList<>();
+    private final List<NeuronStatistics> neurons;
 
-    private GngUpdate(NeuronGraph previous, RoundStatistics statistics) {
+    private GngUpdate(NeuronGraph previous, List<NeuronStatistics> statistics) {
         this.previous = previous;
         this.graph = previous.copy();
-        for (int neuron = 0; neuron < statistics.getNeuronCount(); neuron++) {
-            neurons.add(statistics.getNeuron(neuron));
-        }
+        this.neurons = new ArrayList<>(statistics);
     }
 
     /** Returns the neurons after {@code round}, and leaves {@code graph} unchanged. */
-    static NeuronGraph apply(Round round, NeuronGraph graph, RoundStatistics statistics) {
+    static NeuronGraph apply(Round round, NeuronGraph graph, List<NeuronStatistics> statistics) {
         GngUpdate update = new GngUpdate(graph, statistics);
         switch (round.phase()) {
             case SEEDING -> update.addSeeds();
-            case GROWTH -> {
+            case GROWTH, BISECTION -> {
                 update.ageEdges();
                 update.moveNeurons(1, true);
                 update.removeNeurons();
-                update.insertNeurons(round.targetNeuronCount());
+                update.insertNeurons(round);
             }
             case REFINEMENT -> update.moveNeurons(OVER_RELAXATION, false);
             case FINAL -> update.moveNeurons(1, false);
@@ -84,11 +84,12 @@ final class GngUpdate {
         Arrays.setAll(means, neuron -> computeMean(neuron, unit));
         for (int neuron = 0; neuron < neurons.size(); neuron++) {
             double[] target = means[neuron].clone();
-            double totalWeight = neurons.get(neuron).winCount;
+            double totalWeight = neurons.get(neuron).residuals.getRowCount();
             int neighbours = includeNeighbours && totalWeight > 0 ? graph.getNeighbours(neuron) : 0;
             for (; neighbours != 0; neighbours &= neighbours - 1) {
                 int neighbour = Integer.numberOfTrailingZeros(neighbours);
-                double weight = NEIGHBOUR_WEIGHT * neurons.get(neighbour).winCount;
+                double weight =
+                        NEIGHBOUR_WEIGHT * neurons.get(neighbour).residuals.getRowCount();
                 totalWeight += weight;
                 moveToward(target, means[neighbour], weight / totalWeight);
             }
@@ -99,11 +100,11 @@ final class GngUpdate {
     /** Returns the centre plus the mean of its quantized residuals, each step of which counts as {@code unit}. */
     private double[] computeMean(int neuron, double unit) {
         float[] centre = previous.getCentre(neuron);
-        int[] residualSums = neurons.get(neuron).residualSums;
-        double step = unit / Math.max(1, neurons.get(neuron).winCount);
+        ResidualSums residuals = neurons.get(neuron).residuals;
+        double step = unit / Math.max(1, residuals.getRowCount());
         double[] mean = new double[centre.length];
         for (int axis = 0; axis < mean.length; axis++) {
-            mean[axis] = centre[axis] + residualSums[axis] * step;
+            mean[axis] = centre[axis] + (double) residuals.getSum(axis) * step;
         }
         return mean;
     }
@@ -155,31 +156,64 @@ final class GngUpdate {
     }
 
     /** Inserts one neuron beside each of the neurons with the highest errors, joined to it by a new edge. */
-    private void insertNeurons(int targetNeuronCount) {
+    private void insertNeurons(Round round) {
+        long[] scores = new long[neurons.size()];
+        Arrays.setAll(
+                scores,
+                neuron -> round.phase() == Phase.BISECTION
+                        ? addNoise(neurons.get(neuron).error, Hashes.combine(~round.key(), graph.getLineage(neuron)))
+                        : neurons.get(neuron).error);
         int parentMask = 0;
-        while (graph.getNeuronCount() < targetNeuronCount && Integer.bitCount(parentMask) < neurons.size()) {
-            int parent = findHighestError(parentMask);
+        while (graph.getNeuronCount() < round.targetNeuronCount() && Integer.bitCount(parentMask) < neurons.size()) {
+            int parent = findHighestScore(scores, parentMask);
             parentMask |= 1 << parent;
-            float[] candidate = neurons.get(parent).candidate;
-            if (candidate != null) {
-                float[] centre = interpolate(graph.getCentre(parent), candidate);
-                // A candidate within a few ulps of the parent leaves no value in between.
-                centre = graph.containsCentre(centre) ? candidate : centre;
-                if (!graph.containsCentre(centre)) {
-                    graph.setEdgeAge(parent, graph.addNeuron(centre), 0);
-                }
+            NeuronStatistics statistics = neurons.get(parent);
+            if (statistics.halfOffset != null) {
+                bisectNeuron(parent, statistics.halfOffset);
+            } else if (statistics.candidate != null) {
+                insertToward(parent, statistics.candidate);
             }
         }
     }
 
-    private int findHighestError(int excludedMask) {
+    /**
+     * Adds half a Gumbel variate to the logarithm of {@code error}. The gas equalizes errors, so without it a tiny change would reorder
+     * the parents.
+     */
+    private static long addNoise(long error, long hash) {
+        return (long) (error / Math.sqrt(-StrictMath.log(BatchAccumulator.toUniform(hash))));
+    }
+
+    private static int findHighestScore(long[] scores, int excludedMask) {
         int best = Integer.numberOfTrailingZeros(~excludedMask);
-        for (int neuron = best + 1; neuron < neurons.size(); neuron++) {
-            if ((excludedMask >>> neuron & 1) == 0 && neurons.get(neuron).error > neurons.get(best).error) {
+        for (int neuron = best + 1; neuron < scores.length; neuron++) {
+            if ((excludedMask >>> neuron & 1) == 0 && scores[neuron] > scores[best]) {
                 best = neuron;
             }
         }
         return best;
+    }
+
+    private void bisectNeuron(int parent, double[] halfOffset) {
+        float[] centre = graph.getCentre(parent);
+        double[] first = new double[centre.length];
+        double[] second = new double[centre.length];
+        for (int axis = 0; axis < centre.length; axis++) {
+            first[axis] = centre[axis] - halfOffset[axis];
+            second[axis] = centre[axis] + halfOffset[axis];
+        }
+        if (!Arrays.equals(toFinite(first), toFinite(second))) {
+            graph.bisectNeuron(parent, toFinite(first), toFinite(second));
+        }
+    }
+
+    private void insertToward(int parent, float[] candidate) {
+        float[] centre = interpolate(graph.getCentre(parent), candidate);
+        // A candidate within a few ulps of the parent leaves no value in between.
+        centre = graph.containsCentre(centre) ? candidate : centre;
+        if (!graph.containsCentre(centre)) {
+            graph.setEdgeAge(parent, graph.addNeuron(centre), 0);
+        }
     }
 
     private static float[] interpolate(float[] parent, float[] candidate) {

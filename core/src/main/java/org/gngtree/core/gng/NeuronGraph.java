@@ -1,10 +1,11 @@
 package org.gngtree.core.gng;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import org.gngtree.core.data.Buffers;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.gngtree.core.kernel.CentreSet;
 
 /** The neurons of a growing neural gas and the ages of their edges. Mutable; a copy shares the centres, which are not. */
@@ -19,19 +20,46 @@ final class NeuronGraph {
     private final List<float[]> centres;
     private final byte[] edgeAges;
 
+    /** The path of bisections that led to each neuron: a one, followed by a bit per bisection. */
+    private final int[] lineages;
+
+    private int defaultDistanceExponent;
+
     NeuronGraph(int dimension) {
-        this(dimension, new ArrayList<>(), new byte[CAPACITY * CAPACITY]);
+        this(dimension, new ArrayList<>(), new byte[CAPACITY * CAPACITY], new int[CAPACITY]);
         Arrays.fill(edgeAges, NO_EDGE);
+        Arrays.fill(lineages, 1);
     }
 
-    private NeuronGraph(int dimension, List<float[]> centres, byte[] edgeAges) {
+    private NeuronGraph(int dimension, List<float[]> centres, byte[] edgeAges, int[] lineages) {
         this.dimension = dimension;
         this.centres = centres;
         this.edgeAges = edgeAges;
+        this.lineages = lineages;
     }
 
     NeuronGraph copy() {
-        return new NeuronGraph(dimension, new ArrayList<>(centres), edgeAges.clone());
+        NeuronGraph copy = new NeuronGraph(dimension, new ArrayList<>(centres), edgeAges.clone(), lineages.clone());
+        copy.defaultDistanceExponent = defaultDistanceExponent;
+        return copy;
+    }
+
+    /** Sets the binary exponent that {@link #computeScale} assumes for the distance between equal neurons, and so for a single one. */
+    void setDefaultDistanceExponent(int exponent) {
+        defaultDistanceExponent = exponent;
+    }
+
+    int getLineage(int neuron) {
+        return lineages[neuron];
+    }
+
+    /** Replaces a neuron by two that an edge joins. The first keeps its index and its edges. */
+    void bisectNeuron(int neuron, float[] firstCentre, float[] secondCentre) {
+        setCentre(neuron, firstCentre);
+        int added = addNeuron(secondCentre);
+        setEdgeAge(neuron, added, 0);
+        lineages[added] = 2 * lineages[neuron] + 1;
+        lineages[neuron] *= 2;
     }
 
     int getDimension() {
@@ -70,6 +98,7 @@ final class NeuronGraph {
         int last = centres.size() - 1;
         centres.set(neuron, centres.get(last));
         centres.removeLast();
+        lineages[neuron] = lineages[last];
         for (int other = 0; other < last; other++) {
             setEdgeAge(neuron, other, other == neuron ? NO_EDGE : getEdgeAge(last, other));
             removeEdge(last, other);
@@ -117,7 +146,7 @@ final class NeuronGraph {
                 double difference = (double) first[axis] - second[axis];
                 squaredDistance += difference * difference;
             }
-            exponents[neuron] = squaredDistance == 0 ? 0 : Math.getExponent(squaredDistance) / 2;
+            exponents[neuron] = squaredDistance == 0 ? defaultDistanceExponent : Math.getExponent(squaredDistance) / 2;
         }
         Arrays.sort(exponents);
         int exponent = TYPICAL_DISTANCE_EXPONENT - exponents[(exponents.length - 1) / 2];
@@ -125,37 +154,28 @@ final class NeuronGraph {
     }
 
     float[] toRowMajor() {
+        return toRowMajor(IntUnaryOperator.identity());
+    }
+
+    /** Orders the neurons as the leaves of their tree of bisections, so that the order of the insertions has no effect. */
+    float[] toRowMajorByLineage() {
+        List<Integer> order = IntStream.range(0, centres.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(
+                        neuron -> lineages[neuron] << Integer.numberOfLeadingZeros(lineages[neuron])))
+                .toList();
+        return toRowMajor(order::get);
+    }
+
+    private float[] toRowMajor(IntUnaryOperator order) {
         float[] values = new float[centres.size() * dimension];
         for (int neuron = 0; neuron < centres.size(); neuron++) {
-            System.arraycopy(centres.get(neuron), 0, values, neuron * dimension, dimension);
+            System.arraycopy(centres.get(order.applyAsInt(neuron)), 0, values, neuron * dimension, dimension);
         }
         return values;
     }
 
     CentreSet toCentreSet() {
         return new CentreSet(toRowMajor(), dimension);
-    }
-
-    int getSerializedSize() {
-        return 2 * Integer.BYTES + centres.size() * (dimension * Float.BYTES + centres.size());
-    }
-
-    /** Writes int32 dimension and int32 neuron count, then per neuron the float32 centre and an int8 age per neuron. */
-    void writeTo(ByteBuffer buffer) {
-        buffer.putInt(dimension).putInt(centres.size());
-        for (int neuron = 0; neuron < centres.size(); neuron++) {
-            Buffers.putFloats(buffer, centres.get(neuron));
-            buffer.put(edgeAges, neuron * CAPACITY, centres.size());
-        }
-    }
-
-    static NeuronGraph readFrom(ByteBuffer buffer) {
-        NeuronGraph graph = new NeuronGraph(buffer.getInt());
-        int neuronCount = buffer.getInt();
-        for (int neuron = 0; neuron < neuronCount; neuron++) {
-            graph.addNeuron(Buffers.getFloats(buffer, graph.dimension));
-            buffer.get(graph.edgeAges, neuron * CAPACITY, neuronCount);
-        }
-        return graph;
     }
 }

@@ -1,6 +1,5 @@
 package org.gngtree.core.gng;
 
-import java.nio.ByteBuffer;
 import org.gngtree.core.kernel.Hashes;
 
 /**
@@ -14,9 +13,6 @@ public record NodeSpec(long key, int depth, long rowCount, long minId, long maxI
     /** From this depth on nodes are split by id, which at least halves the id range, so every tree is finite. */
     public static final int MAX_TRAINED_DEPTH = 20;
 
-    /** The number of bytes that {@link #writeTo} writes. */
-    public static final int SERIALIZED_SIZE = 4 * Long.BYTES + Integer.BYTES + 1;
-
     public static NodeSpec createRoot(TreeParameters parameters, long rowCount, long minId, long maxId) {
         return new NodeSpec(Hashes.combine(parameters.seed(), 0), 0, rowCount, minId, maxId, false);
     }
@@ -26,21 +22,5 @@ public record NodeSpec(long key, int depth, long rowCount, long minId, long maxI
         boolean childSplitById = depth + 1 >= MAX_TRAINED_DEPTH || childRowCount == rowCount;
         return new NodeSpec(
                 Hashes.combine(key, childIndex), depth + 1, childRowCount, childMinId, childMaxId, childSplitById);
-    }
-
-    /** Writes the components in declaration order, in the byte order of {@code buffer}. */
-    public void writeTo(ByteBuffer buffer) {
-        buffer.putLong(key).putInt(depth).putLong(rowCount).putLong(minId).putLong(maxId);
-        buffer.put((byte) (splitById ? 1 : 0));
-    }
-
-    public static NodeSpec readFrom(ByteBuffer buffer) {
-        return new NodeSpec(
-                buffer.getLong(),
-                buffer.getInt(),
-                buffer.getLong(),
-                buffer.getLong(),
-                buffer.getLong(),
-                buffer.get() != 0);
     }
 }

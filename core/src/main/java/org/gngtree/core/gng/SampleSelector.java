@@ -2,9 +2,6 @@ package org.gngtree.core.gng;
 
 /** Tells by id whether a row of a tree node is in the batch of any training round. Immutable. */
 public final class SampleSelector {
-    /** Contains every id. Its expected row count is not meaningful. */
-    public static final SampleSelector ALL_ROWS = new SampleSelector(0, 1, 1, 0);
-
     private final long key;
     private final long slotCount;
     private final int sampleSlotCount;

@@ -26,7 +26,7 @@ final class TrainingSchedule {
     /** A batch holds at least this fraction of the rows, so that a large node sees rare clusters. */
     private static final int BATCH_DIVISOR = 2048;
 
-    /** Bounds the sample, and keeps int32 sums of residuals up to {@link Kernels#MAX_RESIDUAL} from overflowing. */
+    /** Bounds the sample. */
     private static final int MAX_BATCH_ROW_COUNT = 12_288;
 
     private final NodeSpec spec;
@@ -101,10 +101,16 @@ final class TrainingSchedule {
         SEEDING,
         /** Moves neurons, ages edges, and removes and inserts neurons. */
         GROWTH,
+        /** Like {@link #GROWTH}, but a neuron is inserted by replacing its parent with the means of the halves of its cell. */
+        BISECTION,
         /** Moves the winners only, past the means of their rows. */
         REFINEMENT,
         /** Moves the winners to the means of their rows. */
-        FINAL
+        FINAL;
+
+        boolean insertsNeurons() {
+            return this == GROWTH || this == BISECTION;
+        }
     }
 
     /**

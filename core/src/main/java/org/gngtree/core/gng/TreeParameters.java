@@ -5,7 +5,7 @@ package org.gngtree.core.gng;
  *
  * @param leafSize the maximum number of rows in a leaf
  */
-public record TreeParameters(long seed, int leafSize) {
+public record TreeParameters(long seed, int leafSize, TrainingVariant variant) {
     public static final int DEFAULT_LEAF_SIZE = 1024;
     public static final int MAX_LEAF_SIZE = 65_536;
 
@@ -16,6 +16,11 @@ public record TreeParameters(long seed, int leafSize) {
         if (leafSize < 1 || leafSize > MAX_LEAF_SIZE) {
             throw new IllegalArgumentException("leaf size must be 1 to " + MAX_LEAF_SIZE + ", got " + leafSize);
         }
+    }
+
+    /** Creates the parameters of a new build. */
+    public TreeParameters(long seed, int leafSize) {
+        this(seed, leafSize, TrainingVariant.STABLE);
     }
 
     /** Returns the number of children to aim for in a node of {@code rowCount} rows: one per half-full leaf. */

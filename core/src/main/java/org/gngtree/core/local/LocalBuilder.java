@@ -98,7 +98,7 @@ public final class LocalBuilder {
                     source.getLastId(),
                     limits.subtreeRowLimit());
             ThreadBuffers buffers = new ThreadBuffers(source.getDimension());
-            UpperTree tree = new UpperTreeBuilder(input, pool, limits, buffers).growTree(root);
+            UpperTree tree = new UpperTreeBuilder(input, pool, limits).growTree(root);
             LocalBuilder builder = new LocalBuilder(
                     tree,
                     limits.shardRowCount(),

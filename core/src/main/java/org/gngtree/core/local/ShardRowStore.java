@@ -13,11 +13,10 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.RowSegments;
-import org.gngtree.core.shuffle.ShardMap;
-import org.gngtree.core.shuffle.SortedRows;
 import org.gngtree.core.tree.AssignedRows;
 import org.gngtree.core.tree.GroupedRows;
 import org.gngtree.core.tree.UpperTree;
@@ -59,8 +58,8 @@ final class ShardRowStore {
                 residentRows = pool.mapAll(batch, this::sortBlock);
             } else if (!batch.isEmpty()) {
                 long startNanos = System.nanoTime();
-                SortedRows rows = new SortedRows(batch, ShardMap.fromPlan(tree, plan));
-                pool.mapAll(getShards(), shard -> spillShard(rows.createView(), batch.size(), shard));
+                List<GroupedRows> groups = pool.mapAll(batch, block -> block.groupByNode(tree.getTreeNodeCount()));
+                pool.mapAll(getShards(), shard -> spillShard(batch, groups, shard));
                 spillNanos += System.nanoTime() - startNanos;
             }
         });
@@ -79,12 +78,22 @@ final class ShardRowStore {
         return grouped;
     }
 
-    private Path spillShard(SortedRows rows, int blockCount, int shard) throws IOException {
+    private Path spillShard(List<AssignedRows> blocks, List<GroupedRows> groups, int shard) throws IOException {
         Path path = getSpillPath(shard);
         try (OutputStream output = new BufferedOutputStream(
                 Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
-            for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
-                ByteBuffer segment = rows.encodeSegment(SortedRows.getSegmentIndex(shard, blockIndex, blockCount));
+            RowSegments.Encoder encoder = new RowSegments.Encoder(tree.getDimension());
+            int[] treeNodeIds = plan.getTreeNodeIds(shard);
+            for (int index = 0; index < blocks.size(); index++) {
+                RowGroups rows = groups.get(index).groups();
+                for (int treeNodeId : treeNodeIds) {
+                    encoder.addRows(
+                            blocks.get(index),
+                            rows.getRowIndexes(),
+                            rows.getStart(treeNodeId),
+                            rows.getStart(treeNodeId + 1));
+                }
+                ByteBuffer segment = encoder.finishSegment();
                 output.write(segment.array(), segment.arrayOffset() + segment.position(), segment.remaining());
             }
         }

@@ -1,113 +1,124 @@
 package org.gngtree.core.local;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.GngState;
-import org.gngtree.core.gng.NodeSpec;
-import org.gngtree.core.gng.SampleSelector;
-import org.gngtree.core.gng.Splitter;
-import org.gngtree.core.tree.ChildStatistics;
+import org.gngtree.core.gng.HashSample;
+import org.gngtree.core.shuffle.NodeStatistics;
+import org.gngtree.core.tree.AssignedRows;
 import org.gngtree.core.tree.GroupedRows;
 import org.gngtree.core.tree.Level;
-import org.gngtree.core.tree.OpenNodes;
-import org.gngtree.core.tree.SampleSelectors;
+import org.gngtree.core.tree.NodeCounts;
+import org.gngtree.core.tree.TrainedNode;
+import org.gngtree.core.tree.TrainingWave;
 import org.gngtree.core.tree.UpperTree;
+import org.gngtree.core.tree.UpperTreeDriver;
+import org.jspecify.annotations.Nullable;
 
-/** Grows the upper tree of a local build. A level takes one pass to gather samples and one to assign and count rows. */
-final class UpperTreeBuilder {
+/** Runs the tasks and passes of an {@link UpperTreeDriver} in this process. */
+final class UpperTreeBuilder implements UpperTreeDriver.Executor {
     private final InputScanner input;
     private final TaskPool pool;
     private final BuildLimits limits;
-    private final ThreadBuffers buffers;
+    /** The hash sample once a wave has read it, if it fits in memory. */
+    private @Nullable List<AssignedRows> hashSample;
 
-    UpperTreeBuilder(InputScanner input, TaskPool pool, BuildLimits limits, ThreadBuffers buffers) {
-        this.buffers = buffers;
+    UpperTreeBuilder(InputScanner input, TaskPool pool, BuildLimits limits) {
         this.input = input;
         this.pool = pool;
         this.limits = limits;
     }
 
     UpperTree growTree(UpperTree root) throws IOException {
-        UpperTree tree = root;
-        while (tree.getOpenNodeIds().length > 0) {
-            Level level = tree.createLevel(trainOpenNodes(tree));
-            tree = tree.grow(level, countChildren(tree, level));
+        try {
+            return new UpperTreeDriver(root).growTree(this, UpperTreeDriver.Listener.NONE);
+        } catch (UncheckedIOException error) {
+            throw error.getCause();
         }
-        return tree;
     }
 
-    /** Takes more than one pass only if the samples of the level exceed their share of memory. */
-    private List<Splitter> trainOpenNodes(UpperTree tree) throws IOException {
-        OpenNodes open = OpenNodes.fromTree(tree);
-        List<Splitter> splitters = new ArrayList<>();
-        for (int start = 0, end = 1; start < open.specs().size(); start = end++) {
-            long rowCount = estimateSampleCapacity(tree, open.specs().get(start));
-            for (; end < open.specs().size(); end++) {
-                rowCount += estimateSampleCapacity(tree, open.specs().get(end));
-                if (rowCount > limits.sampleRowCount()) {
-                    break;
-                }
+    @Override
+    public long computeMaxTaskRowCount() {
+        return limits.sampleRowCount();
+    }
+
+    /** Sorting in this pass would need an index of each run's subtrees, which outgrows a small heap. */
+    @Override
+    public NodeCounts countRows(UpperTree tree, List<Level> levels, boolean areLikelyLast) {
+        AtomicReference<NodeStatistics> total = new AtomicReference<>(NodeStatistics.EMPTY);
+        try {
+            input.scanBatches(
+                    levels,
+                    blocks -> pool.mapAll(
+                            blocks,
+                            block -> total.accumulateAndGet(
+                                    NodeStatistics.countRows(block, levels), NodeStatistics::merge)));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return Objects.requireNonNull(total.get());
+    }
+
+    /** Takes more than one pass only if the samples of the wave exceed their share of memory. */
+    @Override
+    public List<TrainedNode> runWave(UpperTree tree, TrainingWave wave) {
+        List<TrainedNode> results = new ArrayList<>();
+        try {
+            for (List<Integer> taskIndexes : wave.groupTasks(limits.sampleRowCount())) {
+                Map<Integer, RowBlock> samples = gatherSamples(tree, wave, taskIndexes);
+                results.addAll(pool.mapAll(
+                        taskIndexes, index -> wave.runTask(index, Objects.requireNonNull(samples.get(index)))));
             }
-            splitters.addAll(trainNodes(
-                    tree,
-                    new OpenNodes(
-                            Arrays.copyOfRange(open.treeNodeIds(), start, end),
-                            open.specs().subList(start, end))));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
         }
-        return splitters;
+        return results;
     }
 
-    private List<Splitter> trainNodes(UpperTree tree, OpenNodes nodes) throws IOException {
-        SampleSelectors selectors = SampleSelectors.selectSamples(tree.getParameters(), nodes);
-        List<Integer> treeNodeIds = Arrays.stream(nodes.treeNodeIds()).boxed().toList();
-        if (input.isResident()) {
-            List<GroupedRows> samples = new ArrayList<>();
+    private Map<Integer, RowBlock> gatherSamples(UpperTree tree, TrainingWave wave, List<Integer> taskIndexes)
+            throws IOException {
+        Map<Integer, RowBlock> samples = new HashMap<>();
+        taskIndexes.forEach(index -> samples.put(
+                index,
+                new RowBlock(tree.getDimension(), wave.getTasks().get(index).maxRowCount())));
+        if (wave.isStable() && tryLoadHashSample(tree)) {
+            addSamples(wave, Objects.requireNonNull(hashSample), 0, samples);
+        } else {
             input.scanBatches(
                     tree.getLevels(),
-                    blocks -> samples.addAll(pool.mapAll(blocks, block -> block.groupSamples(selectors))));
-            return pool.mapAll(
-                    treeNodeIds,
-                    id -> GngState.train(tree.getParameters(), tree.getSpec(id), buffers.gatherRows(samples, id)));
+                    blocks -> addSamples(wave, blocks, tree.getLevels().size(), samples));
         }
-        Map<Integer, RowBlock> copiedRows = new HashMap<>();
-        treeNodeIds.forEach(id ->
-                copiedRows.put(id, new RowBlock(tree.getDimension(), estimateSampleCapacity(tree, tree.getSpec(id)))));
-        input.scanBatches(tree.getLevels(), blocks -> {
-            List<GroupedRows> samples = pool.mapAll(blocks, block -> block.groupSamples(selectors));
-            pool.mapAll(List.copyOf(copiedRows.entrySet()), entry -> {
-                samples.forEach(sample -> sample.appendRows(entry.getKey(), entry.getValue()));
-                return entry;
-            });
+        return samples;
+    }
+
+    private void addSamples(
+            TrainingWave wave, List<AssignedRows> blocks, int levelCount, Map<Integer, RowBlock> samples)
+            throws IOException {
+        List<GroupedRows> parts = pool.mapAll(blocks, block -> wave.groupSamples(block, levelCount));
+        pool.mapAll(List.copyOf(samples.entrySet()), entry -> {
+            parts.forEach(part -> part.appendRows(entry.getKey(), entry.getValue()));
+            return entry;
         });
-        return pool.mapAll(
-                treeNodeIds,
-                id -> GngState.train(
-                        tree.getParameters(), tree.getSpec(id), Objects.requireNonNull(copiedRows.get(id))));
     }
 
-    /** The margin is several standard deviations of the sample size, so a block rarely grows. */
-    private static int estimateSampleCapacity(UpperTree tree, NodeSpec spec) {
-        return (int) (SampleSelector.of(tree.getParameters(), spec).getExpectedRowCount() * 17 / 16);
-    }
-
-    private ChildStatistics countChildren(UpperTree tree, Level level) throws IOException {
-        List<Level> levels = new ArrayList<>(tree.getLevels());
-        levels.add(level);
-        AtomicReference<ChildStatistics> total = new AtomicReference<>(ChildStatistics.createEmpty(level));
-        input.scanBatches(
-                levels,
-                blocks -> pool.mapAll(blocks, block -> {
-                    total.accumulateAndGet(
-                            level.countChildren(block.rows()::getId, block.treeNodeIds()), ChildStatistics::merge);
-                    return block;
-                }));
-        return Objects.requireNonNull(total.get());
+    /** The sample and the tasks' copy of it must both fit. */
+    private boolean tryLoadHashSample(UpperTree tree) throws IOException {
+        HashSample sample = new HashSample(tree.getParameters(), tree.getDimension());
+        long rowCount = tree.getSpec(UpperTree.ROOT_NODE_ID).rowCount() / sample.getRowsPerSampledRow();
+        if (hashSample == null && 2 * rowCount <= limits.sampleRowCount()) {
+            List<AssignedRows> parts = new ArrayList<>();
+            input.scanBatches(
+                    tree.getLevels(),
+                    blocks -> parts.addAll(
+                            pool.mapAll(blocks, block -> AssignedRows.createAtRoot(sample.copyRows(block.rows())))));
+            hashSample = parts;
+        }
+        return hashSample != null;
     }
 }

@@ -3,11 +3,14 @@ package org.gngtree.core.shuffle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.tree.AssignedRows;
+import org.gngtree.core.tree.Level;
+import org.gngtree.core.tree.NodeCounts;
 
 /** The row count and id range of each unsplit tree node over some rows. It stores only the nodes that have any. Immutable. */
-public final class NodeStatistics {
+public final class NodeStatistics implements NodeCounts {
     public static final NodeStatistics EMPTY = new NodeStatistics(0);
 
     /** Ascending. The first {@link #size} elements of each array are in use. */
@@ -25,21 +28,31 @@ public final class NodeStatistics {
         maxIds = new long[capacity];
     }
 
+    /** Counts {@code rows}, which {@code levels} have assigned. */
+    public static NodeStatistics countRows(AssignedRows rows, List<Level> levels) {
+        Counter counter = new Counter(levels.getLast().getEndNodeId());
+        counter.addRows(rows);
+        return counter.takeStatistics();
+    }
+
     /** Returns the ascending ids of the tree nodes that have rows. */
     public int[] listTreeNodeIds() {
         return Arrays.copyOf(treeNodeIds, size);
     }
 
+    @Override
     public long getRowCount(int treeNodeId) {
         return findValue(rowCounts, treeNodeId);
     }
 
     /** Returns 0 for a node without rows. */
+    @Override
     public long getMinId(int treeNodeId) {
         return findValue(minIds, treeNodeId);
     }
 
     /** Returns 0 for a node without rows. */
+    @Override
     public long getMaxId(int treeNodeId) {
         return findValue(maxIds, treeNodeId);
     }

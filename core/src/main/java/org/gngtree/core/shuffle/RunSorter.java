@@ -30,7 +30,7 @@ public final class RunSorter {
 
     /** Returns the block size from which unclustered rows descend efficiently. */
     public int getPreferredRowCount() {
-        return levels.stream().mapToInt(Level::getPreferredRowCount).max().orElse(0);
+        return Level.computePreferredRowCount(levels);
     }
 
     /** Adds the next block of a partition. {@code inPlaceRows} receives all blocks of a clustered partition, and is null for another. */

@@ -19,14 +19,4 @@ public record AssignedRows(RowBlock rows, int[] treeNodeIds) {
     public GroupedRows groupByNode(int treeNodeCount) {
         return new GroupedRows(rows, RowGroups.sort(treeNodeIds, treeNodeCount, 0));
     }
-
-    /** Groups the rows that {@code selectors} contain by their tree node. */
-    public GroupedRows groupSamples(SampleSelectors selectors) {
-        int[] groups = new int[rows.getRowCount()];
-        for (int row = 0; row < groups.length; row++) {
-            groups[row] =
-                    selectors.containsRow(treeNodeIds[row], rows.getIds()[row]) ? treeNodeIds[row] : RowGroups.NO_GROUP;
-        }
-        return new GroupedRows(rows, RowGroups.sort(groups, selectors.getEndNodeId(), 0));
-    }
 }

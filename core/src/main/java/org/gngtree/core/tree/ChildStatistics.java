@@ -1,11 +1,11 @@
 package org.gngtree.core.tree;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.gngtree.core.data.Buffers;
-import org.gngtree.core.gng.NodeSpec;
 
-/** The row count and id range of each child of one {@link Level}, over some of the rows. Immutable outside this package. */
-public final class ChildStatistics {
+/** The row count and id range of each child of consecutive {@link Level}s, as an {@link UpperTree} stores them. Not thread-safe. */
+final class ChildStatistics implements NodeCounts {
     private static final int VERSION_INITIAL = 1;
 
     private final int firstNodeId;
@@ -20,19 +20,24 @@ public final class ChildStatistics {
         this.maxIds = new long[childCount];
     }
 
-    public static ChildStatistics createEmpty(Level level) {
-        return new ChildStatistics(level.getFirstChildNodeId(), level.getChildCount());
+    static ChildStatistics createEmpty(List<Level> levels) {
+        int firstNodeId = levels.getFirst().getFirstChildNodeId();
+        return new ChildStatistics(firstNodeId, levels.getLast().getEndNodeId() - firstNodeId);
     }
 
-    /** Returns the child statistics of the union of two disjoint sets of rows. */
-    public ChildStatistics merge(ChildStatistics other) {
-        other.checkNodeIds(firstNodeId, rowCounts.length);
-        ChildStatistics merged = new ChildStatistics(firstNodeId, rowCounts.length);
-        for (int child = 0; child < rowCounts.length; child++) {
-            merged.addRows(child, rowCounts[child], minIds[child], maxIds[child]);
-            merged.addRows(child, other.rowCounts[child], other.minIds[child], other.maxIds[child]);
-        }
-        return merged;
+    @Override
+    public long getRowCount(int treeNodeId) {
+        return rowCounts[treeNodeId - firstNodeId];
+    }
+
+    @Override
+    public long getMinId(int treeNodeId) {
+        return minIds[treeNodeId - firstNodeId];
+    }
+
+    @Override
+    public long getMaxId(int treeNodeId) {
+        return maxIds[treeNodeId - firstNodeId];
     }
 
     void checkNodeIds(int expectedFirstNodeId, int expectedChildCount) {
@@ -43,7 +48,7 @@ public final class ChildStatistics {
     }
 
     /** Counts rows for the tree node id {@code firstNodeId + child}. */
-    void addRows(int child, long rowCount, long minId, long maxId) {
+    private void addRows(int child, long rowCount, long minId, long maxId) {
         if (rowCount > 0) {
             minIds[child] = rowCounts[child] == 0 ? minId : Math.min(minIds[child], minId);
             maxIds[child] = Math.max(maxIds[child], maxId);
@@ -51,17 +56,22 @@ public final class ChildStatistics {
         }
     }
 
-    /** Returns the spec of the child with {@code treeNodeId}, which the splitter of {@code parent} numbers {@code childIndex}. */
-    NodeSpec createChildSpec(NodeSpec parent, int childIndex, int treeNodeId) {
-        int child = treeNodeId - firstNodeId;
-        return parent.createChild(childIndex, rowCounts[child], minIds[child], maxIds[child]);
+    /** Counts the rows that {@code counts} has for {@code sourceNodeId} as rows of {@code treeNodeId}. */
+    void addNode(int treeNodeId, NodeCounts counts, int sourceNodeId) {
+        if (counts.getRowCount(sourceNodeId) > 0) {
+            addRows(
+                    treeNodeId - firstNodeId,
+                    counts.getRowCount(sourceNodeId),
+                    counts.getMinId(sourceNodeId),
+                    counts.getMaxId(sourceNodeId));
+        }
     }
 
     /**
      * Encodes uint8 version, int32 first tree node id and int32 child count, then for each non-empty child four LEB128 integers:
      * the distance from the previous such child, the row count, the minimum id, and the maximum minus the minimum id.
      */
-    public byte[] toBytes() {
+    byte[] toBytes() {
         ByteBuffer entries = ByteBuffer.allocate(4 * Buffers.MAX_VARINT_SIZE * rowCounts.length);
         int previousChild = 0;
         for (int child = 0; child < rowCounts.length; child++) {
@@ -79,7 +89,7 @@ public final class ChildStatistics {
                 buffer -> buffer.putInt(firstNodeId).putInt(rowCounts.length).put(entries.flip()));
     }
 
-    public static ChildStatistics fromBytes(byte[] bytes) {
+    static ChildStatistics fromBytes(byte[] bytes) {
         ByteBuffer buffer = Buffers.wrapVersioned(bytes, "child statistics", VERSION_INITIAL);
         ChildStatistics statistics = new ChildStatistics(buffer.getInt(), buffer.getInt());
         int child = 0;

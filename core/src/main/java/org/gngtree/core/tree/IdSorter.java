@@ -1,13 +1,11 @@
 package org.gngtree.core.tree;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import org.gngtree.core.gng.NodeSpec;
-import org.gngtree.core.gng.RowGroups;
 
-/** Orders the row indexes of a leaf by id, with a radix sort. */
+/** Orders the row indexes of a leaf by id. */
 final class IdSorter {
-    private static final int RADIX_BITS = 8;
-    private static final int RADIX = 1 << RADIX_BITS;
-
     private IdSorter() {}
 
     /**
@@ -20,12 +18,25 @@ final class IdSorter {
         if (findDisorder(ids, rowOrder, start, end) == end) {
             return;
         }
-        int[] digits = new int[end - start];
-        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(spec.maxId() - spec.minId());
-        for (int shift = 0; shift < bitCount; shift += RADIX_BITS) {
-            extractDigits(ids, rowOrder, start, spec.minId(), shift, digits);
-            System.arraycopy(
-                    RowGroups.sort(digits, RADIX, rowOrder, start).getRowIndexes(), 0, rowOrder, start, digits.length);
+        int[] rows = Arrays.copyOfRange(rowOrder, start, end);
+        int positionBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(rows.length);
+        if (Long.numberOfLeadingZeros(spec.maxId() - spec.minId()) > positionBitCount) {
+            // The JDK sorts primitive arrays with SIMD instructions, so each key holds an id and a position.
+            long[] keys = new long[rows.length];
+            for (int index = 0; index < keys.length; index++) {
+                keys[index] = (ids[rows[index]] - spec.minId()) << positionBitCount | index;
+            }
+            Arrays.sort(keys);
+            for (int index = 0; index < keys.length; index++) {
+                rowOrder[start + index] = rows[(int) (keys[index] & ((1L << positionBitCount) - 1))];
+            }
+        } else {
+            int[] sorted = Arrays.stream(rows)
+                    .boxed()
+                    .sorted(Comparator.comparingLong(row -> ids[row]))
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            System.arraycopy(sorted, 0, rowOrder, start, sorted.length);
         }
         int position = findDisorder(ids, rowOrder, start, end);
         if (position < end) {
@@ -40,11 +51,5 @@ final class IdSorter {
             position++;
         }
         return position;
-    }
-
-    private static void extractDigits(long[] ids, int[] rowOrder, int start, long minId, int shift, int[] digits) {
-        for (int index = 0; index < digits.length; index++) {
-            digits[index] = (int) ((ids[rowOrder[start + index]] - minId) >>> shift) & (RADIX - 1);
-        }
     }
 }

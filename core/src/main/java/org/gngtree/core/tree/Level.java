@@ -3,12 +3,9 @@ package org.gngtree.core.tree;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.Splitter;
 
@@ -29,7 +26,8 @@ public final class Level {
     /** The index in {@link #parentNodeIds} of each tree node id from the first parent's on, or {@link RowGroups#NO_GROUP}. */
     private final int[] parentIndexes;
 
-    Level(int[] parentNodeIds, List<Splitter> splitters, int firstChildNodeId) {
+    /** Creates the level that gives the ascending {@code parentNodeIds} one splitter each. */
+    public Level(int[] parentNodeIds, List<Splitter> splitters, int firstChildNodeId) {
         if (parentNodeIds.length == 0 || splitters.size() != parentNodeIds.length) {
             throw new IllegalArgumentException(
                     "a level needs one splitter for each of at least one open tree node, got " + splitters.size()
@@ -49,25 +47,15 @@ public final class Level {
     }
 
     /**
-     * Returns the number of rows from which {@link #assignRows} is efficient. With fewer, loading a splitter's centres
-     * takes longer than assigning its rows.
+     * Returns the number of rows from which {@link #assignRows} is efficient for all {@code levels}. With fewer, loading a splitter's
+     * centres takes longer than assigning its rows.
      */
-    public int getPreferredRowCount() {
-        return parentNodeIds.length * PREFERRED_ROWS_PER_PARENT;
-    }
-
-    /** Returns the indexes of those {@code treeNodeIds} that this level splits. */
-    public BitSet findSplitRows(int[] treeNodeIds) {
-        long[] words = new long[Math.ceilDiv(treeNodeIds.length, Long.SIZE)];
-        for (int index = 0; index < words.length; index++) {
-            long word = 0;
-            for (int row = Math.min(treeNodeIds.length, (index + 1) * Long.SIZE) - 1; row >= index * Long.SIZE; row--) {
-                // Only NO_GROUP is negative. A branch would be unpredictable.
-                word = (word << 1) | (~getParentIndex(treeNodeIds[row]) >>> (Integer.SIZE - 1));
-            }
-            words[index] = word;
-        }
-        return BitSet.valueOf(words);
+    public static int computePreferredRowCount(List<Level> levels) {
+        return levels.stream()
+                        .mapToInt(level -> level.parentNodeIds.length)
+                        .max()
+                        .orElse(0)
+                * PREFERRED_ROWS_PER_PARENT;
     }
 
     private int getParentIndex(int treeNodeId) {
@@ -105,20 +93,6 @@ public final class Level {
         }
     }
 
-    /** Counts the rows whose tree node id is a child of this level. The row with {@code treeNodeIds[i]} has the id that {@code idFunction} returns for i. */
-    public ChildStatistics countChildren(IntToLongFunction idFunction, int[] treeNodeIds) {
-        ChildStatistics statistics = ChildStatistics.createEmpty(this);
-        int childCount = getChildCount();
-        for (int row = 0; row < treeNodeIds.length; row++) {
-            int child = treeNodeIds[row] - firstChildNodeIds[0];
-            if (child >= 0 && child < childCount) {
-                long id = idFunction.applyAsLong(row);
-                statistics.addRows(child, 1, id, id);
-            }
-        }
-        return statistics;
-    }
-
     int[] getParentNodeIds() {
         return parentNodeIds;
     }
@@ -127,20 +101,13 @@ public final class Level {
         return splitters;
     }
 
-    /** Returns the specs that the children of {@code parents}, in tree node id order, would have with {@code rowCount} rows each. */
-    public List<NodeSpec> predictChildSpecs(List<NodeSpec> parents, long rowCount) {
-        List<NodeSpec> children = new ArrayList<>(getChildCount());
-        for (int index = 0; index < parentNodeIds.length; index++) {
-            NodeSpec parent = parents.get(index);
-            for (int child = 0; child < splitters.get(index).getChildCount(); child++) {
-                children.add(parent.createChild(child, rowCount, parent.minId(), parent.maxId()));
-            }
-        }
-        return children;
-    }
-
     public int getFirstChildNodeId() {
         return firstChildNodeIds[0];
+    }
+
+    /** Returns the tree node id that follows those of all children. */
+    public int getEndNodeId() {
+        return firstChildNodeIds[parentNodeIds.length];
     }
 
     int getChildCount() {

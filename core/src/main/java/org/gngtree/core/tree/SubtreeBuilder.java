@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.GngState;
+import org.gngtree.core.gng.BatchedTrainer;
+import org.gngtree.core.gng.HashSample;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.gng.StableTrainer;
 import org.gngtree.core.gng.TreeParameters;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +22,13 @@ public final class SubtreeBuilder {
     private final RowBlock rows;
     private final int[] rowOrder;
     private final RowPartitioner partitioner;
+    private final HashSample sample;
 
     private SubtreeBuilder(TreeParameters parameters, RowBlock rows, int[] rowOrder) {
         this.parameters = parameters;
         this.rows = rows;
         this.rowOrder = rowOrder;
+        this.sample = new HashSample(parameters, rows.getDimension());
         this.partitioner = new RowPartitioner(rows, rowOrder);
     }
 
@@ -53,18 +57,32 @@ public final class SubtreeBuilder {
             throw new IllegalArgumentException("row ids span " + range.minId() + " to " + range.maxId() + ", expected "
                     + spec.minId() + " to " + spec.maxId());
         }
-        return new Subtree(builder.buildNode(0, spec, 0, null), rows, builder.rowOrder);
+        return new Subtree(builder.buildNode(0, spec, 0, null, true), rows, builder.rowOrder);
     }
 
-    /** Builds a node whose rows {@code leaf} has already received, unless it is null. */
-    private TreeNode buildNode(int childIndex, NodeSpec spec, int firstRow, @Nullable LeafAccumulator leaf) {
+    /**
+     * Builds a node whose rows {@code leaf} has already received, unless it is null.
+     *
+     * @param mayBeStable false if an ancestor had too few sampled rows for stable training
+     */
+    private TreeNode buildNode(
+            int childIndex, NodeSpec spec, int firstRow, @Nullable LeafAccumulator leaf, boolean mayBeStable) {
         int rowCount = (int) spec.rowCount();
-        if (rowCount <= parameters.leafSize() || spec.minId() == spec.maxId()) {
+        int[] sampledRows = mayBeStable && !spec.splitById() && rowCount >= sample.getMinRowCount()
+                ? sample.selectRows(rows.getIds(), rowOrder, firstRow, firstRow + rowCount, sample.getRankLimit())
+                : new int[0];
+        // The upper tree splits a stable node before it knows the row count, so the leaf size must not prevent that
+        // split.
+        Splitter splitter = StableTrainer.train(parameters, spec.depth(), rows, sampledRows);
+        if (splitter == null && (rowCount <= parameters.leafSize() || spec.minId() == spec.maxId())) {
             LeafAccumulator completeLeaf = leaf != null ? leaf : accumulateLeaf(firstRow, firstRow + rowCount);
             IdSorter.sortById(rows.getIds(), rowOrder, firstRow, spec);
             return completeLeaf.toLeaf(childIndex, firstRow);
         }
-        Splitter splitter = GngState.train(parameters, spec, rows, rowOrder, firstRow, firstRow + rowCount);
+        if (splitter == null) {
+            splitter = BatchedTrainer.train(parameters, spec, rows, rowOrder, firstRow, firstRow + rowCount);
+        }
+        boolean childMayBeStable = spec.splitById() ? mayBeStable : sampledRows.length >= sample.getMinRowCount();
         LeafAccumulator[] leaves = createLeaves(splitter.getChildCount(), rowCount);
         int[] starts = partitioner.partition(splitter, firstRow, firstRow + rowCount, leaves);
         List<TreeNode> children = new ArrayList<>();
@@ -73,7 +91,8 @@ public final class SubtreeBuilder {
                 IdRange range = findIdRange(starts[child], starts[child + 1]);
                 NodeSpec childSpec =
                         spec.createChild(child, starts[child + 1] - starts[child], range.minId(), range.maxId());
-                children.add(buildNode(child, childSpec, starts[child], leaves == null ? null : leaves[child]));
+                children.add(buildNode(
+                        child, childSpec, starts[child], leaves == null ? null : leaves[child], childMayBeStable));
             }
         }
         return TreeNode.createInnerNode(childIndex, splitter, children);

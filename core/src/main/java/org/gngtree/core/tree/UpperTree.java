@@ -3,17 +3,19 @@ package org.gngtree.core.tree;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.gng.TreeParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The top of the tree, grown one level at a time while the rows stay in their partitions. Immutable.
+ * The top of the tree, which an {@link UpperTreeTrainer} grows while the rows stay in their partitions. Immutable.
  *
  * <p>A tree node id is the index of a node; the root's is 0. A node is open while it is unsplit and has more rows than the
  * subtree row limit. Every other non-empty unsplit node becomes a {@link Subtree}. The limit decides only who splits a
@@ -26,6 +28,8 @@ public final class UpperTree {
     public static final int NO_NODE_ID = -1;
 
     private static final int VERSION_INITIAL = 1;
+    /** Adds the training variant. {@link TrainingVariant#BATCHED} keeps the initial version, so that a repair yields the recorded bytes. */
+    private static final int VERSION_VARIANT = 2;
 
     private final TreeParameters parameters;
     private final int dimension;
@@ -65,6 +69,10 @@ public final class UpperTree {
         return dimension;
     }
 
+    long getSubtreeRowLimit() {
+        return subtreeRowLimit;
+    }
+
     public int getTreeNodeCount() {
         return nodes.size();
     }
@@ -91,11 +99,11 @@ public final class UpperTree {
                 .toArray();
     }
 
-    /** Returns the tree node ids that the next level splits, ascending; empty once the upper tree is complete. */
+    /** Returns the ids of the open tree nodes, ascending; empty once the upper tree is complete. */
     public int[] getOpenNodeIds() {
-        int firstNodeId = levels.isEmpty() ? ROOT_NODE_ID : levels.getLast().getFirstChildNodeId();
-        return IntStream.range(firstNodeId, nodes.size())
-                .filter(treeNodeId -> getSpec(treeNodeId).rowCount() > subtreeRowLimit)
+        return IntStream.range(ROOT_NODE_ID, nodes.size())
+                .filter(treeNodeId ->
+                        getSplitter(treeNodeId) == null && getSpec(treeNodeId).rowCount() > subtreeRowLimit)
                 .toArray();
     }
 
@@ -119,21 +127,45 @@ public final class UpperTree {
         return levels;
     }
 
-    /** Creates the next level from one splitter per open tree node, in the order of {@link #getOpenNodeIds}. */
-    public Level createLevel(List<Splitter> splitters) {
-        return new Level(getOpenNodeIds(), splitters, nodes.size());
+    /**
+     * Returns this tree with the children of {@code newLevels} added.
+     *
+     * @param counts covers all rows, and is asked only for the children that {@code newLevels} leave unsplit
+     * @throws IllegalArgumentException if {@code counts} does not have exactly the rows of each parent
+     */
+    public UpperTree grow(List<Level> newLevels, NodeCounts counts) {
+        ChildStatistics totals = ChildStatistics.createEmpty(newLevels);
+        BitSet splitNodes = new BitSet();
+        for (Level level : newLevels.reversed()) {
+            int childId = level.getFirstChildNodeId();
+            for (int index = 0; index < level.getParentNodeIds().length; index++) {
+                int parentId = level.getParentNodeIds()[index];
+                splitNodes.set(parentId);
+                for (int end = childId + level.getSplitters().get(index).getChildCount(); childId < end; childId++) {
+                    if (!splitNodes.get(childId)) {
+                        totals.addNode(childId, counts, childId);
+                    }
+                    if (parentId >= nodes.size()) {
+                        totals.addNode(parentId, totals, childId);
+                    }
+                }
+            }
+        }
+        UpperTree tree = this;
+        for (Level level : newLevels) {
+            ChildStatistics statistics = ChildStatistics.createEmpty(List.of(level));
+            IntStream.range(level.getFirstChildNodeId(), level.getEndNodeId())
+                    .forEach(childId -> statistics.addNode(childId, totals, childId));
+            tree = tree.addLevel(level, statistics);
+        }
+        return tree;
     }
 
-    /**
-     * Returns this tree with the children of {@code level} added.
-     *
-     * @param statistics the child statistics of {@code level} over all rows
-     * @throws IllegalArgumentException if the child statistics do not count exactly the rows of each parent
-     */
-    public UpperTree grow(Level level, ChildStatistics statistics) {
-        if (level.getFirstChildNodeId() != nodes.size() || !Arrays.equals(level.getParentNodeIds(), getOpenNodeIds())) {
+    private UpperTree addLevel(Level level, ChildStatistics statistics) {
+        if (level.getFirstChildNodeId() != nodes.size()
+                || Arrays.stream(level.getParentNodeIds()).anyMatch(parentId -> getSplitter(parentId) != null)) {
             throw new IllegalArgumentException(
-                    "level does not split the open tree nodes after " + levels.size() + " levels");
+                    "level does not split unsplit tree nodes of the first " + levels.size() + " levels");
         }
         statistics.checkNodeIds(level.getFirstChildNodeId(), level.getChildCount());
         List<Node> grownNodes = new ArrayList<>(nodes);
@@ -158,7 +190,13 @@ public final class UpperTree {
         nodes.set(treeNodeId, new Node(parent.spec(), parent.parentNodeId(), splitter, nodes.size()));
         long rowCount = 0;
         for (int childIndex = 0; childIndex < splitter.getChildCount(); childIndex++) {
-            NodeSpec child = statistics.createChildSpec(parent.spec(), childIndex, nodes.size());
+            int childId = nodes.size();
+            NodeSpec child = parent.spec()
+                    .createChild(
+                            childIndex,
+                            statistics.getRowCount(childId),
+                            statistics.getMinId(childId),
+                            statistics.getMaxId(childId));
             nodes.add(new Node(child, treeNodeId, null, NO_NODE_ID));
             rowCount += child.rowCount();
         }
@@ -173,7 +211,7 @@ public final class UpperTree {
     }
 
     /**
-     * Encodes uint8 version, int64 seed, int32 leaf size, int32 dimension, int64 subtree row limit, and the root's int64
+     * Encodes uint8 version, from version 2 on uint8 training variant, int64 seed, int32 leaf size, int32 dimension, int64 subtree row limit, and the root's int64
      * row count, minimum id and maximum id; then each level and its child statistics, each preceded by its int32 size.
      */
     public byte[] toBytes() {
@@ -186,7 +224,12 @@ public final class UpperTree {
                 .mapToInt(section -> Integer.BYTES + section.length)
                 .sum();
         NodeSpec root = getSpec(ROOT_NODE_ID);
-        return Buffers.encodeVersioned(VERSION_INITIAL, 5 * Long.BYTES + 2 * Integer.BYTES + sectionsSize, buffer -> {
+        boolean hasVariant = parameters.variant() != TrainingVariant.BATCHED;
+        int size = (hasVariant ? 1 : 0) + 5 * Long.BYTES + 2 * Integer.BYTES + sectionsSize;
+        return Buffers.encodeVersioned(hasVariant ? VERSION_VARIANT : VERSION_INITIAL, size, buffer -> {
+            if (hasVariant) {
+                buffer.put(parameters.variant().getCode());
+            }
             buffer.putLong(parameters.seed())
                     .putInt(parameters.leafSize())
                     .putInt(dimension)
@@ -197,14 +240,16 @@ public final class UpperTree {
     }
 
     public static UpperTree fromBytes(byte[] bytes) {
-        ByteBuffer buffer = Buffers.wrapVersioned(bytes, "upper tree", VERSION_INITIAL);
-        TreeParameters parameters = new TreeParameters(buffer.getLong(), buffer.getInt());
+        boolean hasVariant = bytes[0] != VERSION_INITIAL;
+        ByteBuffer buffer = Buffers.wrapVersioned(bytes, "upper tree", hasVariant ? VERSION_VARIANT : VERSION_INITIAL);
+        TrainingVariant variant = hasVariant ? TrainingVariant.fromCode(buffer.get()) : TrainingVariant.BATCHED;
+        TreeParameters parameters = new TreeParameters(buffer.getLong(), buffer.getInt(), variant);
         int dimension = buffer.getInt();
         long subtreeRowLimit = buffer.getLong();
         UpperTree tree = createRoot(
                 parameters, dimension, buffer.getLong(), buffer.getLong(), buffer.getLong(), subtreeRowLimit);
         while (buffer.hasRemaining()) {
-            tree = tree.grow(Level.fromBytes(readSection(buffer)), ChildStatistics.fromBytes(readSection(buffer)));
+            tree = tree.addLevel(Level.fromBytes(readSection(buffer)), ChildStatistics.fromBytes(readSection(buffer)));
         }
         return tree;
     }

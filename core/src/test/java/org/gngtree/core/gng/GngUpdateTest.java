@@ -33,6 +33,14 @@ class GngUpdateTest {
     }
 
     @Test
+    void bisectionReplacesANeuronWithTheMeansOfTheHalvesOfItsCell() {
+        NeuronGraph graph = runRound(Phase.BISECTION, 2, createGraph(5), 1, 3, 7, 9);
+
+        assertThat(graph.toRowMajor()).containsExactlyInAnyOrder(2, 8);
+        assertThat(graph.hasEdge(0, 1)).isTrue();
+    }
+
+    @Test
     void unusedEdgeAgesAndIsDropped() {
         NeuronGraph graph = createGraph(0, 10, 20);
         graph.setEdgeAge(0, 2, 0);
@@ -73,9 +81,8 @@ class GngUpdateTest {
     private static NeuronGraph runRound(Phase phase, int targetNeuronCount, NeuronGraph graph, float... rows) {
         Round round = new Round(phase, targetNeuronCount, 1, 0, 1);
         int[] rowIndexes = IntStream.range(0, rows.length).toArray();
-        return GngUpdate.apply(
-                round,
-                graph,
-                BatchAccumulator.accumulate(round, graph, RowBlock.wrap(1, 0, rows), rowIndexes, rows.length));
+        BatchAccumulator accumulator = new BatchAccumulator(round, graph);
+        accumulator.addRows(RowBlock.wrap(1, 0, rows), rowIndexes);
+        return accumulator.updateGraph();
     }
 }

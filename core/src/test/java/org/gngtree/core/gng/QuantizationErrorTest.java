@@ -34,8 +34,9 @@ class QuantizationErrorTest {
             NodeSpec spec = NodeSpec.createRoot(parameters, rows.getRowCount(), 0, rows.getRowCount() - 1);
             int sampleRowCount = (int) SampleSelector.of(parameters, spec).getExpectedRowCount();
             SplittableRandom random = new SplittableRandom(seed);
-            batchError +=
-                    computeError(rows, GngState.train(parameters, spec, rows).getCentres()) / SEED_COUNT;
+            batchError += computeError(
+                            rows, BatchedTrainer.train(parameters, spec, rows).getCentres())
+                    / SEED_COUNT;
             kMeansError +=
                     computeError(rows, ReferenceQuantizers.trainKMeans(rows, CENTRE_COUNT, 10, random)) / SEED_COUNT;
             equalRowsOnlineError +=

@@ -5,20 +5,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSink;
-import org.gngtree.core.gng.GngState;
-import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.rows.RowFileFormat;
 import org.gngtree.core.rows.RowFileWriter;
-import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.Subtree;
-import org.gngtree.core.tree.SubtreeBuilder;
+import org.gngtree.core.tree.TreeFixtures;
 import org.gngtree.core.tree.UpperTree;
 
 /** An index in memory, built from the same steps as a cluster build. */
@@ -27,35 +25,15 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
 
     /** @param rows rows with ascending ids */
     public static TestIndex build(RowBlock rows, int leafSize, int subtreeRowLimit) throws IOException {
-        TreeParameters parameters = new TreeParameters(1, leafSize);
-        int rowCount = rows.getRowCount();
-        long firstId = rowCount == 0 ? 0 : rows.getIds()[0];
-        UpperTree tree = UpperTree.createRoot(
-                parameters,
-                rows.getDimension(),
-                rowCount,
-                firstId,
-                rowCount == 0 ? -1 : rows.getId(rowCount - 1),
-                subtreeRowLimit);
-        int[] treeNodeIds = new int[rowCount];
-        while (tree.getOpenNodeIds().length > 0) {
-            List<Splitter> splitters = new ArrayList<>();
-            for (int treeNodeId : tree.getOpenNodeIds()) {
-                splitters.add(GngState.train(
-                        parameters, tree.getSpec(treeNodeId), selectRows(rows, treeNodeIds, treeNodeId)));
-            }
-            Level level = tree.createLevel(splitters);
-            level.assignRows(rows, treeNodeIds);
-            tree = tree.grow(level, level.countChildren(rows::getId, treeNodeIds));
-        }
+        UpperTree tree =
+                TreeFixtures.growUpperTree(new TreeParameters(1, leafSize), rows, subtreeRowLimit, 0, new Random(0));
+        IntFunction<Subtree> builder = TreeFixtures.createSubtreeBuilder(tree, rows);
         ShardPlan plan = ShardPlan.pack(tree, subtreeRowLimit);
         List<List<Subtree>> subtrees = new ArrayList<>();
         for (int shard = 0; shard < plan.getShardCount(); shard++) {
             subtrees.add(new ArrayList<>());
             for (int treeNodeId : plan.getTreeNodeIds(shard)) {
-                subtrees.getLast()
-                        .add(SubtreeBuilder.build(
-                                parameters, tree.getSpec(treeNodeId), selectRows(rows, treeNodeIds, treeNodeId)));
+                subtrees.getLast().add(builder.apply(treeNodeId));
             }
         }
         return writeShards(tree, subtreeRowLimit, subtrees);
@@ -108,13 +86,5 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
     /** Passes the rows to {@code sink} in the order of the index. */
     public static ShardSummary streamRows(ShardContent content, RowSink sink) throws IOException {
         return IndexWriter.write(OutputStream.nullOutputStream(), INSTANCE_ID, content, sink);
-    }
-
-    private static RowBlock selectRows(RowBlock rows, int[] treeNodeIds, int treeNodeId) {
-        RowBlock selected = new RowBlock(rows.getDimension(), 0);
-        IntStream.range(0, treeNodeIds.length)
-                .filter(row -> treeNodeIds[row] == treeNodeId)
-                .forEach(row -> selected.addRow(rows, row));
-        return selected;
     }
 }

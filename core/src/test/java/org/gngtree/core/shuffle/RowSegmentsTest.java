@@ -10,6 +10,7 @@ import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowPayloads;
 import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.TestIndex;
@@ -58,11 +59,13 @@ class RowSegmentsTest {
             }
             blocks.add(AssignedRows.createAtRoot(block));
         }
-        SortedRows sorted = new SortedRows(blocks, new ShardMap(1, new int[1]));
+        RowSegments.Encoder encoder = new RowSegments.Encoder(8);
         RowBlock collected = new RowBlock(8, 0);
         RowSegments.Collector collector = new RowSegments.Collector(new int[1], List.of(collected));
-        for (int segment = 0; segment < sorted.getSegmentCount(); segment++) {
-            collector.addSegments(sorted.encodeSegment(segment));
+        for (AssignedRows block : blocks) {
+            int blockRowCount = block.rows().getRowCount();
+            encoder.addRows(block, RowGroups.createRange(0, blockRowCount), 0, blockRowCount);
+            collector.addSegments(encoder.finishSegment());
         }
         TreeParameters parameters = new TreeParameters(1, 20);
         NodeSpec spec = UpperTree.createRoot(parameters, 8, rowCount, 0, rowCount - 1, rowCount)

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.kernel.Kernels;
@@ -28,16 +29,25 @@ import org.junit.jupiter.params.provider.EnumSource;
 class TreeDigestTest {
     private static final TreeParameters PARAMETERS = new TreeParameters(1, 50);
 
+    private static final TreeParameters MINIATURE = new TreeParameters(1, 50, TrainingVariant.STABLE_MINIATURE);
+
     @ParameterizedTest
     @EnumSource
-    void digestIgnoresPartitioningRowOrderAndSubtreeRowLimit(InputKind kind) {
-        RowBlock rows = RowBlock.wrap(9, 1L << 40, kind.generateValues(new SplittableRandom(1), 4000, 9));
-        String expected = TreeFixtures.computeDigest(PARAMETERS, rows);
+    void digestIgnoresRowOrderSubtreeRowLimitAndTaskSize(InputKind kind) {
+        RowBlock rows = RowBlock.wrap(9, 1L << 40, kind.generateValues(new SplittableRandom(1), 6000, 9));
         Random random = new Random(kind.ordinal());
-        for (int[] plan : new int[][] {{1, 1}, {7, 150}, {64, 1000}, {3, 4000}}) {
-            assertThat(TreeFixtures.computePartitionedDigest(PARAMETERS, rows, plan[0], plan[1], random))
-                    .as("%d partitions, subtree row limit %d", plan[0], plan[1])
-                    .isEqualTo(expected);
+        for (TreeParameters parameters : List.of(PARAMETERS, MINIATURE)) {
+            String expected = TreeFixtures.computeDigest(parameters, rows);
+            for (int limit : new int[] {1, 150, 1000, 6000}) {
+                UpperTree tree = TreeFixtures.growUpperTree(parameters, rows, limit, 0, random);
+
+                assertThat(TreeFixtures.computeDigest(tree, rows))
+                        .as("%s, subtree row limit %d", parameters, limit)
+                        .isEqualTo(expected);
+                assertThat(TreeFixtures.growUpperTree(parameters, rows, limit, 6000, random)
+                                .toBytes())
+                        .isEqualTo(tree.toBytes());
+            }
         }
     }
 
@@ -105,7 +115,7 @@ class TreeDigestTest {
     private static String computeDigestsOfAllKinds() {
         return Arrays.stream(InputKind.values())
                 .flatMap(kind -> Stream.of(5, 67).map(dimension -> TestIndex.generateRows(kind, 2000, dimension)))
-                .map(rows -> TreeFixtures.computeDigest(PARAMETERS, rows))
+                .map(rows -> TreeFixtures.computeDigest(PARAMETERS, rows) + TreeFixtures.computeDigest(MINIATURE, rows))
                 .collect(Collectors.joining());
     }
 }

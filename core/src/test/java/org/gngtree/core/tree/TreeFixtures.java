@@ -1,18 +1,17 @@
 package org.gngtree.core.tree;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.NodeSpec;
-import org.gngtree.core.gng.RoundStatistics;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.shuffle.NodeStatistics;
 
 /** Builds trees in memory, either as one subtree or by the steps of a cluster build. */
 public final class TreeFixtures {
@@ -27,14 +26,11 @@ public final class TreeFixtures {
 
     /** Builds one subtree from a shuffled copy of {@code rows}, whose ids ascend. */
     public static Subtree buildWholeTree(TreeParameters parameters, RowBlock rows, Random random) {
-        List<Integer> order =
-                new ArrayList<>(IntStream.range(0, rows.getRowCount()).boxed().toList());
-        Collections.shuffle(order, random);
-        RowBlock shuffled = new RowBlock(rows.getDimension(), 0);
-        order.forEach(row -> shuffled.addRow(rows, row));
         long[] ids = rows.getIds();
         return SubtreeBuilder.build(
-                parameters, NodeSpec.createRoot(parameters, order.size(), ids[0], ids[order.size() - 1]), shuffled);
+                parameters,
+                NodeSpec.createRoot(parameters, rows.getRowCount(), ids[0], ids[rows.getRowCount() - 1]),
+                shuffleRows(rows, random));
     }
 
     public static String computeDigest(TreeParameters parameters, RowBlock rows) {
@@ -43,97 +39,94 @@ public final class TreeFixtures {
                         buildWholeTree(parameters, rows, new Random(0)).root().hash());
     }
 
-    /**
-     * Grows an upper tree by exchanging statistics between partitions of random size, with every message sent through its
-     * encoding, and returns the digest. The ids of {@code rows} are consecutive.
-     */
-    static String computePartitionedDigest(
-            TreeParameters parameters, RowBlock rows, int partitionCount, int subtreeRowLimit, Random random) {
-        List<Partition> partitions = splitRows(rows, partitionCount, random);
-        long firstId = rows.getIds()[0];
+    /** Grows the upper tree of {@code rows}, whose ids ascend, with every result sent through its encoding. */
+    public static UpperTree growUpperTree(
+            TreeParameters parameters, RowBlock rows, int subtreeRowLimit, int maxTaskRowCount, Random random) {
+        int rowCount = rows.getRowCount();
         UpperTree tree = UpperTree.createRoot(
                 parameters,
                 rows.getDimension(),
-                rows.getRowCount(),
-                firstId,
-                firstId + rows.getRowCount() - 1,
+                rowCount,
+                rowCount == 0 ? 0 : rows.getId(0),
+                rowCount == 0 ? -1 : rows.getId(rowCount - 1),
                 subtreeRowLimit);
-        while (tree.getOpenNodeIds().length > 0) {
-            List<Splitter> splitters = new ArrayList<>();
-            for (int treeNodeId : tree.getOpenNodeIds()) {
-                splitters.add(trainNode(tree, treeNodeId, partitions));
-            }
-            Level level = Level.fromBytes(tree.createLevel(splitters).toBytes());
-            ChildStatistics statistics = ChildStatistics.createEmpty(level);
-            for (Partition partition : partitions) {
-                level.assignRows(partition.rows(), partition.treeNodeIds());
-                statistics = statistics.merge(ChildStatistics.fromBytes(
-                        level.countChildren(row -> partition.firstId() + row, partition.treeNodeIds())
-                                .toBytes()));
-            }
-            tree = UpperTree.fromBytes(tree.grow(level, statistics).toBytes());
-        }
-        return HexFormat.of().formatHex(hashNode(tree, UpperTree.ROOT_NODE_ID, partitions));
+        RowBlock shuffled = shuffleRows(rows, random);
+        UpperTree grown = new UpperTreeDriver(tree)
+                .growTree(
+                        new UpperTreeDriver.Executor() {
+                            @Override
+                            public long computeMaxTaskRowCount() {
+                                return maxTaskRowCount;
+                            }
+
+                            @Override
+                            public List<TrainedNode> runWave(UpperTree counted, TrainingWave wave) {
+                                return TreeFixtures.runWave(wave, shuffled);
+                            }
+
+                            @Override
+                            public NodeCounts countRows(UpperTree counted, List<Level> levels, boolean areLikelyLast) {
+                                return TreeFixtures.countRows(shuffled, levels);
+                            }
+                        },
+                        UpperTreeDriver.Listener.NONE);
+        return UpperTree.fromBytes(grown.toBytes());
     }
 
-    private static List<Partition> splitRows(RowBlock rows, int partitionCount, Random random) {
-        int dimension = rows.getDimension();
-        int[] bounds = IntStream.concat(
-                        IntStream.of(0, rows.getRowCount()), random.ints(partitionCount - 1, 0, rows.getRowCount()))
-                .sorted()
-                .toArray();
-        List<Partition> partitions = new ArrayList<>();
-        for (int index = 0; index < partitionCount; index++) {
-            long firstId = rows.getIds()[0] + bounds[index];
-            float[] values =
-                    Arrays.copyOfRange(rows.getValues(), bounds[index] * dimension, bounds[index + 1] * dimension);
-            partitions.add(new Partition(
-                    firstId, RowBlock.wrap(dimension, firstId, values), new int[values.length / dimension]));
-        }
-        Collections.shuffle(partitions, random);
-        return partitions;
-    }
-
-    private static Splitter trainNode(UpperTree tree, int treeNodeId, List<Partition> partitions) {
-        List<RowBlock> parts = partitions.stream()
-                .map(partition -> partition.selectRows(treeNodeId))
+    static List<TrainedNode> runWave(TrainingWave wave, RowBlock rows) {
+        GroupedRows samples = wave.groupSamples(AssignedRows.createAtRoot(rows), 0);
+        return IntStream.range(0, wave.getTasks().size())
+                .mapToObj(index -> TrainedNode.fromBytes(
+                        wave.runTask(index, copyRows(samples, index)).toBytes()))
                 .toList();
-        GngState state = GngState.start(tree.getParameters(), tree.getSpec(treeNodeId), tree.getDimension());
-        while (!state.isFinished()) {
-            RoundStatistics merged = parts.stream()
-                    .map(state::accumulate)
-                    .reduce(RoundStatistics::merge)
-                    .orElseThrow();
-            state = GngState.fromBytes(
-                    state.update(RoundStatistics.fromBytes(merged.toBytes())).toBytes());
-        }
-        return state.toSplitter();
     }
 
-    private static byte[] hashNode(UpperTree tree, int treeNodeId, List<Partition> partitions) {
+    static NodeStatistics countRows(RowBlock rows, List<Level> levels) {
+        return NodeStatistics.countRows(assignRows(rows, levels), levels);
+    }
+
+    static AssignedRows assignRows(RowBlock rows, List<Level> levels) {
+        AssignedRows assigned = AssignedRows.createAtRoot(rows);
+        assigned.applyLevels(levels);
+        return assigned;
+    }
+
+    /** Returns the function that builds the subtree of an unsplit node of {@code tree}. */
+    public static IntFunction<Subtree> createSubtreeBuilder(UpperTree tree, RowBlock rows) {
+        GroupedRows groups = assignRows(rows, tree.getLevels()).groupByNode(tree.getTreeNodeCount());
+        return treeNodeId ->
+                SubtreeBuilder.build(tree.getParameters(), tree.getSpec(treeNodeId), copyRows(groups, treeNodeId));
+    }
+
+    static String computeDigest(UpperTree tree, RowBlock rows) {
+        return HexFormat.of().formatHex(hashNode(tree, UpperTree.ROOT_NODE_ID, createSubtreeBuilder(tree, rows)));
+    }
+
+    private static byte[] hashNode(UpperTree tree, int treeNodeId, IntFunction<Subtree> builder) {
         Splitter splitter = tree.getSplitter(treeNodeId);
-        if (splitter != null) {
-            int[] childNodeIds = tree.getChildNodeIds(treeNodeId);
-            return TreeHash.hashInnerNode(
-                    splitter,
-                    child -> tree.getSpec(childNodeIds[child]).rowCount() == 0
-                            ? null
-                            : hashNode(tree, childNodeIds[child], partitions));
+        if (splitter == null) {
+            return builder.apply(treeNodeId).root().hash();
         }
-        RowBlock rows = new RowBlock(tree.getDimension(), 0);
-        partitions.forEach(partition -> rows.addRows(partition.selectRows(treeNodeId)));
-        return SubtreeBuilder.build(tree.getParameters(), tree.getSpec(treeNodeId), rows)
-                .root()
-                .hash();
+        int[] childNodeIds = tree.getChildNodeIds(treeNodeId);
+        return TreeHash.hashInnerNode(
+                splitter,
+                child -> tree.getSpec(childNodeIds[child]).rowCount() == 0
+                        ? null
+                        : hashNode(tree, childNodeIds[child], builder));
     }
 
-    private record Partition(long firstId, RowBlock rows, int[] treeNodeIds) {
-        RowBlock selectRows(int treeNodeId) {
-            RowBlock selected = new RowBlock(rows.getDimension(), 0);
-            IntStream.range(0, treeNodeIds.length)
-                    .filter(row -> treeNodeIds[row] == treeNodeId)
-                    .forEach(row -> selected.addRow(rows, row));
-            return selected;
-        }
+    private static RowBlock copyRows(GroupedRows groups, int group) {
+        RowBlock copy = new RowBlock(groups.rows().getDimension(), 0);
+        groups.appendRows(group, copy);
+        return copy;
+    }
+
+    private static RowBlock shuffleRows(RowBlock rows, Random random) {
+        List<Integer> order =
+                new ArrayList<>(IntStream.range(0, rows.getRowCount()).boxed().toList());
+        Collections.shuffle(order, random);
+        RowBlock shuffled = new RowBlock(rows.getDimension(), 0);
+        order.forEach(row -> shuffled.addRow(rows, row));
+        return shuffled;
     }
 }

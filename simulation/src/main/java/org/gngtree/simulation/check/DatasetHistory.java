@@ -22,6 +22,7 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.tree.SubtreeBuilder;
 import org.gngtree.simulation.runtime.Trace;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DatasetHistory {
     private final Trace trace;
+    private final TrainingVariant trainingVariant;
     private final String name;
     private final int dimension;
     private final InputHistory input;
@@ -47,6 +49,11 @@ public final class DatasetHistory {
     private long answeredRevision;
 
     public DatasetHistory(Trace trace, String name, int dimension) {
+        this(trace, name, dimension, TrainingVariant.STABLE);
+    }
+
+    public DatasetHistory(Trace trace, String name, int dimension, TrainingVariant trainingVariant) {
+        this.trainingVariant = trainingVariant;
         this.trace = trace;
         this.name = name;
         this.dimension = dimension;
@@ -216,7 +223,7 @@ public final class DatasetHistory {
 
     /** Builds the tree on one thread from all rows, without upper levels, chunks or shards. */
     private String computeDigest(BuildStatus build) {
-        TreeParameters parameters = new TreeParameters(build.seed(), build.leafSize());
+        TreeParameters parameters = new TreeParameters(build.seed(), build.leafSize(), trainingVariant);
         long[] ids = input.listIds(build.rowCount());
         NodeSpec root = NodeSpec.createRoot(parameters, ids.length, ids[0], ids[ids.length - 1]);
         RowBlock rows = new RowBlock(dimension, ids.length);

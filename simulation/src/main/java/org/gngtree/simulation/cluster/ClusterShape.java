@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulationRandom;
 
@@ -40,7 +41,9 @@ public record ClusterShape(
                 (int) random.drawLogUniform(1 << 10, 1 << 18),
                 workerCount == LARGE_WORKER_COUNT ? 8 : random.nextInt(2, 9),
                 Duration.ofSeconds(random.drawLogUniform(5, 90)),
-                Duration.ofSeconds(random.drawLogUniform(20, 90)));
+                Duration.ofSeconds(random.drawLogUniform(20, 90)),
+                // Without a draw of its own, the rest of the scenario of each seed stays the same.
+                rowCount % 4 == 0 ? TrainingVariant.STABLE : TrainingVariant.STABLE_MINIATURE);
         Machine.Hardware hardware = new Machine.Hardware(
                 random.drawElement(List.of(1, 1, 2, 4)),
                 random.drawNanos(Duration.ofNanos(200_000), Duration.ofMillis(50)),

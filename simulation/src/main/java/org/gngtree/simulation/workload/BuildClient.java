@@ -53,11 +53,9 @@ public final class BuildClient {
         // Each shard costs one call per worker, and no shard limit is below the leaf size, so large leaves bound the
         // run time.
         int leafSize = (int) (largeCluster ? random.drawLogUniform(100, 400) : random.drawLogUniform(8, 128));
-        ExecutionPlan.Training training = random.drawElement(List.of(ExecutionPlan.Training.values()));
         ExecutionPlan plan = largeCluster || random.nextBoolean()
-                ? new ExecutionPlan(training, null, null)
+                ? ExecutionPlan.DEFAULT
                 : new ExecutionPlan(
-                        training,
                         random.drawElement(List.of(ExecutionPlan.Placement.values())),
                         random.drawElement(rowFilePlans));
         return new BuildRequest(random.nextLong(), partitionCount, leafSize, plan);

@@ -16,13 +16,11 @@ import org.gngtree.core.tree.Level;
 /** Assigns the rows of a build to its subtrees, and moves them to the workers that build those. See journal/bucketed-shuffle.md. */
 public final class Shuffle {
     private final NodeContext node;
-    private final RowExchange exchange;
     private final ReduceTree<Integer, RowAssignment> sorter;
     private final SubtreePuller puller;
 
     public Shuffle(NodeContext node, BlobStore store, Workspaces workspaces, BuildRecorder recorder) {
         this.node = node;
-        exchange = new RowExchange(node, workspaces);
         RunStores stores = new RunStores(node, store);
         sorter = new ReduceTree<>(node, workspaces, recorder, new SortTask(node, stores));
         puller = new SubtreePuller(node, new SubtreeSource(node, workspaces, stores));
@@ -44,14 +42,6 @@ public final class Shuffle {
         PassKey key = new PassKey(levels.size(), job.sourceGeneration());
         results.removeKeys(other -> !other.equals(key));
         return results.getValue(key, () -> sorter.reduceAll(workspace, job, levels.size()));
-    }
-
-    /** Adds the sample of each of the open {@code treeNodeIds} to {@code collector}. */
-    public void pullSamples(
-            Workspace workspace, BuildJob job, int levelCount, int[] treeNodeIds, RowSegments.Collector collector) {
-        PullRequest request =
-                new PullRequest(job, levelCount, workspace.getInput().listPartitionIndexes(), treeNodeIds);
-        exchange.pullRows(workspace, request, collector::addSegments);
     }
 
     /**

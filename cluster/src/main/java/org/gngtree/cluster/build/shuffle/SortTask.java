@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.gngtree.cluster.build.source.SourcePlan;
+import org.gngtree.cluster.build.train.SampleStore;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.PartitionTask;
 import org.gngtree.cluster.build.workspace.SharedValues;
@@ -66,6 +67,7 @@ final class SortTask implements PartitionTask<Integer, RowAssignment> {
 
     @Override
     public Function<List<Integer>, RowAssignment> prepareTask(Workspace workspace, BuildJob job, Integer levelCount) {
+        SampleStore.discardSamples(workspace);
         RunStore store = stores.getStore(workspace, job, levelCount);
         return batch -> summarizeBatch(
                 store,

@@ -29,7 +29,7 @@ final class LostRowSelector {
 
     /** Returns the block size from which {@link #selectRows} is efficient. */
     int getPreferredRowCount() {
-        return levels.stream().mapToInt(Level::getPreferredRowCount).max().orElse(0);
+        return Level.computePreferredRowCount(levels);
     }
 
     /** Returns the ascending indexes of the lost ones among {@code rows}, all of which the version must have. */

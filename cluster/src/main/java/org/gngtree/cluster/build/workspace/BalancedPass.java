@@ -86,10 +86,6 @@ final class BalancedPass<R> {
                 total.addResult(delegation.result.join());
                 for (int index : delegation.batch) {
                     total.addMove(index, delegation.helper);
-                    workspace
-                            .getPartitions()
-                            .getState(sources.getChunkSliceIndex(index))
-                            .clearCaches();
                 }
             } else {
                 total.addResult(localFunction.apply(delegation.batch));

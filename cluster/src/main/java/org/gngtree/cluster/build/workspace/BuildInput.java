@@ -25,7 +25,7 @@ public record BuildInput(
         Build build = catalog.requireBuild(buildId);
         Build.Specification specification = build.specification();
         return new BuildInput(
-                specification.toTreeParameters(),
+                build.resolveTreeParameters(),
                 catalog.requireDataset(specification.dataset()).dimension(),
                 specification.rowCount(),
                 build.subtreeRowLimit(),
@@ -42,6 +42,11 @@ public record BuildInput(
     /** Returns an upper bound of the size of {@code count} rows and their payloads in the shuffle. */
     public long estimateShuffleBytes(long count) {
         return BuildSizing.estimateEncodedBytes(count, dimension) + columns.estimateEncodedBytes(count);
+    }
+
+    /** Returns the number of rows and ids in one bulk message. */
+    public int countTransferRows(NodeContext node) {
+        return (int) Math.ceilDiv(node.settings().transferBytes(), BuildSizing.estimateRowBytes(1, dimension));
     }
 
     public List<Integer> listPartitionIndexes() {

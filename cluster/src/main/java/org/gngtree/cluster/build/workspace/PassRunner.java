@@ -65,7 +65,7 @@ final class PassRunner<A, R> {
                 new PartitionQueue(
                         partitions,
                         sources::getMaxRowCount,
-                        workspace.getPartitions().pieceRowCount,
+                        input.countTransferRows(node),
                         task.getMaxBatchBytes(node.settings()) / rowBytes),
                 task.prepareTask(
                         workspace, job, task.getArgumentCodec().decoder().apply(arguments)),

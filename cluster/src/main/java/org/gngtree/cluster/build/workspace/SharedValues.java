@@ -13,8 +13,6 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.core.tree.Level;
-import org.gngtree.core.tree.OpenNodes;
-import org.gngtree.core.tree.UpperTree;
 
 /**
  * The parts of one build's upper tree that workers need. A name always denotes the same value. A node that lacks one
@@ -25,9 +23,7 @@ public final class SharedValues {
             RpcMethod.defineBulk("build.value", RpcMethod.Purpose.TRAINING, PieceRequest.class);
 
     private static final String LEVEL_PREFIX = "level-";
-    private static final String OPEN_NODES_PREFIX = "open-nodes-";
     private static final String MOVES_PREFIX = "moves-";
-    private static final Codec<OpenNodes> OPEN_NODES_CODEC = Codec.createCbor(OpenNodes.class);
     private static final Codec<PartitionOwners.Moves> MOVES_CODEC = Codec.createCbor(PartitionOwners.Moves.class);
 
     final ValueBroadcast broadcast;
@@ -41,27 +37,21 @@ public final class SharedValues {
         this.broadcast = new ValueBroadcast(node, (name, value) -> encodedValues.getValue(name, () -> value));
     }
 
-    /** Publishes {@code level}, and sends it to the workers in advance if that is faster. */
-    public void broadcastLevel(BuildJob job, int index, Level level) {
-        broadcast.pushValue(job, LEVEL_PREFIX + index, publishLevel(index, level));
+    /** Publishes {@code value}, and sends it to the workers in advance if that is faster. */
+    public void broadcastValue(BuildJob job, String name, byte[] value) {
+        broadcast.pushValue(job, name, encodedValues.getValue(name, () -> value));
     }
 
-    /** Publishes {@code tree}, and sends its open nodes to the workers in advance if that is faster. */
-    public void broadcastOpenNodes(BuildJob job, UpperTree tree) {
-        broadcast.pushValue(job, OPEN_NODES_PREFIX + tree.getLevels().size(), publishTree(tree));
+    /** Publishes all {@code levels}, and broadcasts those from {@code firstIndex} on. */
+    public void broadcastLevels(BuildJob job, List<Level> levels, int firstIndex) {
+        publishLevels(levels);
+        for (int index = firstIndex; index < levels.size(); index++) {
+            broadcast.pushValue(job, LEVEL_PREFIX + index, publishLevel(index, levels.get(index)));
+        }
     }
 
     private byte[] publishLevel(int index, Level level) {
         return encodedValues.getValue(LEVEL_PREFIX + index, level::toBytes);
-    }
-
-    /** Publishes the levels of {@code tree} and the nodes that its next level splits, and returns those encoded nodes. */
-    private byte[] publishTree(UpperTree tree) {
-        List<Level> levels = tree.getLevels();
-        publishLevels(levels);
-        return encodedValues.getValue(
-                OPEN_NODES_PREFIX + levels.size(),
-                () -> OPEN_NODES_CODEC.encoder().apply(OpenNodes.fromTree(tree)));
     }
 
     public void publishLevels(List<Level> levels) {
@@ -94,10 +84,6 @@ public final class SharedValues {
                 .toList();
     }
 
-    public OpenNodes getOpenNodes(BuildJob job, int levelCount) {
-        return getValue(job, OPEN_NODES_PREFIX + levelCount, OpenNodes.class, OPEN_NODES_CODEC.decoder());
-    }
-
     /** Replies with the size of a value and one piece of it. */
     ByteBuffer readPiece(PieceRequest request) {
         byte[] value = encodedValues
@@ -108,7 +94,8 @@ public final class SharedValues {
         return Codec.allocateBulk(Integer.BYTES + length).putInt(value.length).put(value, request.offset(), length);
     }
 
-    private <T> T getValue(BuildJob job, String name, Class<T> type, Function<byte[], T> decoder) {
+    /** Returns the value that {@code decoder} has created from the bytes of {@code name} in the first call. */
+    public <T> T getValue(BuildJob job, String name, Class<T> type, Function<byte[], T> decoder) {
         return type.cast(decodedValues.getValue(
                 name, () -> decoder.apply(encodedValues.getValue(name, () -> fetchValue(job, name)))));
     }

@@ -15,7 +15,6 @@ import org.gngtree.cluster.membership.NodeContext;
 public final class Workspace {
     private final BuildInput input;
     private final SharedValues values;
-    private final PartitionCache partitions;
     private final PartitionOwners owners;
     private final RowSources rowSources;
     private final Map<Class<?>, StageState> stageStates = new LinkedHashMap<>();
@@ -33,7 +32,6 @@ public final class Workspace {
                                 : input.columns().columns()));
         this.input = input;
         this.values = new SharedValues(node);
-        this.partitions = new PartitionCache(node, files.store(), files.edits(), input, values);
         this.owners = new PartitionOwners(node, input, values, rowSources);
     }
 
@@ -63,18 +61,21 @@ public final class Workspace {
         return values;
     }
 
-    public PartitionCache getPartitions() {
-        return partitions;
-    }
-
     /** Returns this workspace's instance of {@code type}, which {@code factory} creates on first use. */
     public synchronized <S extends StageState> S getStageState(Class<S> type, Supplier<S> factory) {
         return type.cast(stageStates.computeIfAbsent(type, _ -> factory.get()));
     }
 
+    /** Frees the instance of {@code type}, if there is one. */
+    public synchronized void discardStageState(Class<? extends StageState> type) {
+        StageState state = stageStates.remove(type);
+        if (state != null) {
+            state.discardState();
+        }
+    }
+
     /** Frees the resources of a workspace that no thread uses. */
     void discardState() {
-        partitions.budget.close();
         stageStates.values().forEach(StageState::discardState);
     }
 

@@ -342,9 +342,7 @@ public final class ShardCache {
                 .map(Build::specification)
                 .flatMap(specification -> Optional.ofNullable(catalog.datasets().get(specification.dataset()))
                         .map(dataset -> ShardIndex.estimateMemoryBytes(
-                                fileSize,
-                                dataset.dimension(),
-                                specification.toTreeParameters().leafSize())))
+                                fileSize, dataset.dimension(), specification.leafSize())))
                 .orElse(fileSize);
     }
 

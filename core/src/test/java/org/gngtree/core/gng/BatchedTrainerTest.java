@@ -1,9 +1,7 @@
 package org.gngtree.core.gng;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class GngStateTest {
+class BatchedTrainerTest {
     private static final int ROW_COUNT = 30_000;
     private static final TreeParameters PARAMETERS = new TreeParameters(1, 1024);
     private static final NodeSpec ROOT = NodeSpec.createRoot(PARAMETERS, ROW_COUNT, 0, ROW_COUNT - 1);
@@ -29,15 +27,14 @@ class GngStateTest {
     @Test
     void networkGrowsToTheTargetSizeAndBeatsRandomCentres() {
         RowBlock rows = GaussianMixture.generateRows(1, 200, ROW_COUNT);
-        GngState state = GngState.start(PARAMETERS, ROOT, rows.getDimension());
-        List<Integer> neuronCounts = new ArrayList<>();
-        while (!state.isFinished()) {
-            state = state.update(state.accumulate(rows));
-            neuronCounts.add(state.getNeuronCount());
-        }
-        assertThat(neuronCounts).containsExactly(8, 12, 18, 27, 32, 32, 32, 32, 32);
+        Splitter splitter = BatchedTrainer.train(PARAMETERS, ROOT, rows);
+
+        assertThat(new TrainingSchedule(PARAMETERS, ROOT).getRounds())
+                .extracting(TrainingSchedule.Round::targetNeuronCount)
+                .containsExactly(8, 12, 18, 27, 32, 32, 32, 32, 32);
+        assertThat(splitter.getChildCount()).isEqualTo(32);
         float[] randomRows = Arrays.copyOf(rows.getValues(), 32 * rows.getDimension());
-        assertThat(QuantizationErrorTest.computeError(rows, state.toSplitter().getCentres()))
+        assertThat(QuantizationErrorTest.computeError(rows, splitter.getCentres()))
                 .isLessThan(0.75 * QuantizationErrorTest.computeError(rows, randomRows));
     }
 
@@ -72,7 +69,7 @@ class GngStateTest {
     private static void assertChildrenArePure(RowBlock rows, long seed, int clusterCount, Set<Integer> ignoredRows) {
         TreeParameters parameters = new TreeParameters(seed, 1024);
         Splitter splitter =
-                GngState.train(parameters, NodeSpec.createRoot(parameters, ROW_COUNT, 0, ROW_COUNT - 1), rows);
+                BatchedTrainer.train(parameters, NodeSpec.createRoot(parameters, ROW_COUNT, 0, ROW_COUNT - 1), rows);
         int[] children = splitter.assignRows(rows, 0, ROW_COUNT);
         Map<Integer, Set<Integer>> clustersByChild = new TreeMap<>();
         for (int row = 0; row < ROW_COUNT; row++) {
@@ -89,7 +86,7 @@ class GngStateTest {
     @Test
     void identicalRowsAreSplitById() {
         RowBlock rows = RowBlock.wrap(3, 0, new float[3 * ROW_COUNT]);
-        Splitter splitter = GngState.train(PARAMETERS, ROOT, rows);
+        Splitter splitter = BatchedTrainer.train(PARAMETERS, ROOT, rows);
         assertThat(splitter.isSplitById()).isTrue();
         assertThat(splitter.assignRows(rows, 0, ROW_COUNT))
                 .isSorted()
@@ -106,17 +103,17 @@ class GngStateTest {
             deepNode = deepNode.createChild(0, deepNode.rowCount() - 1, 0, ROW_COUNT - 1);
         }
         for (NodeSpec spec : List.of(onlyChild, deepNode)) {
-            assertThat(GngState.start(PARAMETERS, spec, 3).toSplitter().isSplitById())
+            assertThat(BatchedTrainer.train(PARAMETERS, spec, new RowBlock(3, 0))
+                            .isSplitById())
                     .isTrue();
             assertThat(SampleSelector.of(PARAMETERS, spec).getExpectedRowCount())
                     .isZero();
         }
     }
 
-    /** Sends every message through its encoding, and merges in a new random order each round. */
     @ParameterizedTest
     @EnumSource
-    void exchangedStatisticsEqualTheGatheredSample(InputKind kind) {
+    void piecesAndTheGatheredSampleGiveTheSplitterOfAllRows(InputKind kind) {
         SplittableRandom random = new SplittableRandom(kind.ordinal());
         for (int rowCount : new int[] {1100, ROW_COUNT}) {
             RowBlock rows = RowBlock.wrap(5, 0, kind.generateValues(random, rowCount, 5));
@@ -131,23 +128,10 @@ class GngStateTest {
                     sample.addRow(rows, row);
                 }
             }
-            GngState state = GngState.start(PARAMETERS, spec, 5);
-            while (!state.isFinished()) {
-                GngState received = GngState.fromBytes(state.toBytes());
-                List<RoundStatistics> parts = new ArrayList<>();
-                partitions.forEach(part -> parts.add(
-                        RoundStatistics.fromBytes(received.accumulate(part).toBytes())));
-                while (parts.size() > 1) {
-                    parts.add(parts.remove(random.nextInt(parts.size()))
-                            .merge(parts.remove(random.nextInt(parts.size()))));
-                }
-                assertThat(parts.getFirst().toBytes())
-                        .isEqualTo(state.accumulate(rows).toBytes());
-                state = received.update(parts.getFirst());
-            }
-            assertThat(state.toSplitter().toBytes())
-                    .isEqualTo(GngState.train(PARAMETERS, spec, sample).toBytes())
-                    .isEqualTo(GngState.train(PARAMETERS, spec, rows).toBytes());
+            assertThat(BatchedTrainer.trainOnPieces(PARAMETERS, spec, 5, partitions::forEach)
+                            .toBytes())
+                    .isEqualTo(BatchedTrainer.train(PARAMETERS, spec, sample).toBytes())
+                    .isEqualTo(BatchedTrainer.train(PARAMETERS, spec, rows).toBytes());
         }
     }
 
@@ -160,25 +144,5 @@ class GngStateTest {
         NodeSpec hugeRoot = NodeSpec.createRoot(PARAMETERS, 1L << 40, 0, (1L << 40) - 1);
         assertThat(SampleSelector.of(PARAMETERS, hugeRoot).getExpectedRowCount())
                 .isBetween(50_000L, 100_000L);
-    }
-
-    @Test
-    void statisticsOfAnotherRoundAreRefused() {
-        RowBlock rows = GaussianMixture.generateRows(1, 4, ROW_COUNT);
-        GngState first = GngState.start(PARAMETERS, ROOT, rows.getDimension());
-        RoundStatistics stale = first.accumulate(rows);
-        GngState second = first.update(stale);
-        assertThatIllegalArgumentException().isThrownBy(() -> second.update(stale));
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> second.accumulate(rows).merge(stale));
-    }
-
-    @Test
-    void unknownFormatVersionIsRefused() {
-        byte[] bytes = GngState.start(PARAMETERS, ROOT, 3).toBytes();
-        bytes[0] = 9;
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> GngState.fromBytes(bytes))
-                .withMessageContaining("format version 9");
     }
 }

@@ -1,0 +1,73 @@
+package org.gngtree.cluster.build.train;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.cluster.build.source.SourceFiles;
+import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.build.workspace.Workspaces;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.MemoryPool;
+
+/** Serves the samples of this worker's chunk slices. A reply has one {@link SamplePiece} for each of the first slices of its request. */
+final class SampleSource {
+    static final RpcMethod<Request, ByteBuffer> PULL =
+            RpcMethod.defineBulk("build.sample", RpcMethod.Purpose.TRAINING, Request.class);
+
+    /** The pieces, and the message. */
+    private static final int COPY_COUNT = 2;
+
+    private final SourceFiles files;
+    private final NodeContext node;
+
+    private SampleSource(SourceFiles files) {
+        this.files = files;
+        this.node = files.node();
+    }
+
+    static void registerHandler(SourceFiles files, Workspaces workspaces) {
+        workspaces.registerHandler(PULL, new SampleSource(files)::createReply);
+    }
+
+    private ByteBuffer createReply(Workspace workspace, Request request) {
+        SampleStore.WaveSamples samples = workspace
+                .getStageState(SampleStore.class, () -> new SampleStore(files, workspace.getInput()))
+                .openWave(request.tasks.loadWave(workspace));
+        samples.preloadSamples(request.sliceIndexes);
+        // The first sample may still be loading for another request, and no memory is reserved meanwhile.
+        SliceSample firstSample = samples.getSample(request.sliceIndexes.getFirst());
+        int spareRowCount = workspace.getInput().countTransferRows(node);
+        try (var _ = node.memory()
+                .reserveBytes(
+                        MemoryPool.SORTS,
+                        COPY_COUNT
+                                * BuildSizing.estimateEncodedBytes(
+                                        spareRowCount, workspace.getInput().dimension()))) {
+            List<SamplePiece> pieces = new ArrayList<>();
+            for (int index = 0; index < request.minIds.length && spareRowCount > 0; index++) {
+                SliceSample sample = index == 0 ? firstSample : samples.getSample(request.sliceIndexes.get(index));
+                pieces.add(sample.takePiece(
+                        request.tasks.firstTask(), request.tasks.endTask(), request.minIds[index], spareRowCount));
+                spareRowCount -= pieces.getLast().rows().getRowCount();
+            }
+            return node.rpc().produceBulkReply(() -> {
+                ByteBuffer reply = Codec.allocateBulk(
+                        pieces.stream().mapToInt(SamplePiece::getSerializedSize).sum());
+                pieces.forEach(piece -> piece.writeTo(reply));
+                return reply;
+            });
+        }
+    }
+
+    /** Asks for the rows of {@code tasks} in each slice, from the id with the same index in {@code minIds} on. */
+    record Request(TaskRange tasks, List<Integer> sliceIndexes, long[] minIds) implements BuildJob.Request {
+        @Override
+        public BuildJob job() {
+            return tasks.job();
+        }
+    }
+}
