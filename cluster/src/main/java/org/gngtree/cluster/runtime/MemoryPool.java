@@ -44,6 +44,8 @@ public enum MemoryPool {
     SORTS(1.0 / 8, 16),
     /** Tree node ids, samples and resident rows of builds, which can be recomputed. */
     BUILD_CACHE(1.0 / 4, 0),
+    /** The masks of recent filters, and dense copies of their matching codes. */
+    FILTER_CACHE(1.0 / 8, 0),
     /** Decoded manifests and their routers, which can be read again from disk. It lies outside {@link #TOTAL_FRACTION}. */
     MANIFEST_CACHE(1.0 / 16, 0),
     /** Resident index files. */
@@ -69,9 +71,6 @@ public enum MemoryPool {
     /** The part of {@link #BUILD_CACHE} that resident rows may take, which leaves room for tree node ids and samples. */
     public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
 
-    /** The cached masks of filters, which lie outside {@link #TOTAL_FRACTION}. It holds about eight for every resident shard. */
-    public static final double FILTER_MASK_FRACTION = 1.0 / 128;
-
     /** Partially received messages, per traffic class. */
     public static final double RECEIVE_FRACTION = 1.0 / 16;
 
@@ -96,7 +95,7 @@ public enum MemoryPool {
 
     /** Returns whether work can proceed without this pool, so that it never admits a reservation above its limit. */
     boolean isCache() {
-        return this == BUILD_CACHE || this == MANIFEST_CACHE || this == SHARD_CACHE;
+        return this == BUILD_CACHE || this == FILTER_CACHE || this == MANIFEST_CACHE || this == SHARD_CACHE;
     }
 
     /**

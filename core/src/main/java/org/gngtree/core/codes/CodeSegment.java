@@ -121,7 +121,7 @@ public final class CodeSegment {
 
         buffer.position(segment.getHeaderSize());
         segment.listSections().forEach(section -> buffer.get(section.bytes(), section.offset(), section.size()));
-        segment.columnStore = ColumnStore.OnHeap.createForScans(segment.getHeapColumns(), codebook.basis.dimension);
+        segment.prepareForScans();
         return segment;
     }
 
@@ -161,6 +161,27 @@ public final class CodeSegment {
         }
         columnStore = new ColumnStore.InFile(
                 file, position + getSerializedSize() - offsets[checksums.length], offsets, checksums);
+    }
+
+    /** Returns a segment with the codebook of this one and the errors of {@code rows}, whose columns and boxes are yet to be set. */
+    CodeSegment createSubset(int[] rows) {
+        CodeSegment subset = new CodeSegment(codebook, isGridShared, rows.length);
+        for (int index = 0; index < rows.length; index++) {
+            subset.errors[index] = errors[rows[index]];
+        }
+        return subset;
+    }
+
+    /** Sets one axis of a block's box from the mask {@code usedCells}. */
+    void setCellRange(int block, int axis, long usedCells) {
+        int offset = 2 * axis * blockCount + block;
+        boxes[offset] = (byte) Long.numberOfTrailingZeros(usedCells);
+        boxes[offset + blockCount] = (byte) (Long.SIZE - 1 - Long.numberOfLeadingZeros(usedCells));
+    }
+
+    /** Rearranges the complete columns. */
+    void prepareForScans() {
+        columnStore = ColumnStore.OnHeap.createForScans(getHeapColumns(), basis.dimension);
     }
 
     ColumnStore getColumnStore() {

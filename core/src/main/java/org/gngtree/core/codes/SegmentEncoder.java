@@ -200,8 +200,6 @@ public final class SegmentEncoder {
         for (float cell : cells) {
             usedCells |= 1L << (Float.floatToRawIntBits(cell) & CodeGrid.CODE_MASK);
         }
-        int offset = 2 * axis * segment.blockCount + block;
-        segment.boxes[offset] = (byte) Long.numberOfTrailingZeros(usedCells);
-        segment.boxes[offset + segment.blockCount] = (byte) (Long.SIZE - 1 - Long.numberOfLeadingZeros(usedCells));
+        segment.setCellRange(block, axis, usedCells);
     }
 }

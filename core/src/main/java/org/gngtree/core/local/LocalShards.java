@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.cells.CellFile;
@@ -45,6 +46,9 @@ final class LocalShards implements Closeable {
     private final List<RowFile> rowFiles = new ArrayList<>();
     private final Map<Integer, CellFile> cellFiles = new HashMap<>();
 
+    /** What each of {@link #latestMasks} may take for dense copies of its codes. */
+    private final long maxGatheredBytes;
+
     /** The mask of the last filter on each shard. */
     private final Map<Integer, FilterMask> latestMasks = new ConcurrentHashMap<>();
 
@@ -60,6 +64,7 @@ final class LocalShards implements Closeable {
         this.directory = directory;
         this.manifest = manifest;
         this.router = router;
+        maxGatheredBytes = memoryBytes / 4 / Math.max(1, manifest.getPlan().getShardCount());
         long freeBytes = memoryBytes;
         long maxIndexBytes = 1;
         try {
@@ -198,7 +203,11 @@ final class LocalShards implements Closeable {
                 BitSet rows = LocalShard.readFile(
                         LocalIndex.getIndexPath(directory, entry.getKey()),
                         file -> filter.selectRows(new ShardAttributes(index, name -> index.readColumn(name, file))));
-                latest = new FilterMask(filter, new RowMask(rows, index.getRowCount()));
+                AtomicLong freeBytes = new AtomicLong(maxGatheredBytes);
+                latest = new FilterMask(
+                        filter,
+                        new RowMask(rows, index.getRowCount())
+                                .withGathering(byteCount -> freeBytes.addAndGet(-byteCount) >= 0));
                 latestMasks.put(entry.getKey(), latest);
             }
             masks.put(index, latest.mask);

@@ -2,11 +2,20 @@ package org.gngtree.core.search;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import org.gngtree.core.shard.CodedRows;
+import org.gngtree.core.shard.IndexSegment;
 
-/** The rows of one shard that a search may return, as one bit per row index. Immutable, so that tasks can share it. */
+/** The rows of one shard that a search may return, as one bit per row index. Thread-safe, so that tasks can share it. */
 public final class RowMask {
     private final long[] words;
     private final int shardRowCount;
+    private final LongPredicate memoryReserver;
+
+    /** By the row index of a segment's first code. */
+    private final Map<Integer, MaskedSegment> segments = new ConcurrentHashMap<>();
 
     /** Copies {@code rows}, which are row indexes of a shard with {@code shardRowCount} rows. */
     public RowMask(BitSet rows, int shardRowCount) {
@@ -16,9 +25,11 @@ public final class RowMask {
         }
         words = Arrays.copyOf(rows.toLongArray(), Math.ceilDiv(shardRowCount, Long.SIZE));
         this.shardRowCount = shardRowCount;
+        memoryReserver = _ -> false;
     }
 
-    private RowMask(long[] words, int shardRowCount) {
+    private RowMask(long[] words, int shardRowCount, LongPredicate memoryReserver) {
+        this.memoryReserver = memoryReserver;
         this.words = words;
         this.shardRowCount = shardRowCount;
     }
@@ -29,11 +40,39 @@ public final class RowMask {
         for (int index = 0; index < common.length; index++) {
             common[index] &= other.words[index];
         }
-        return new RowMask(common, shardRowCount);
+        return new RowMask(common, shardRowCount, memoryReserver);
     }
 
+    /** Returns an equal mask that keeps dense copies of the matching codes of the segments that many probes scan, if {@code newMemoryReserver} grants their bytes. */
+    public RowMask withGathering(LongPredicate newMemoryReserver) {
+        return new RowMask(words, shardRowCount, newMemoryReserver);
+    }
+
+    /** Returns the size of the bits, which also exist by code index, without any gathered codes. */
     public long getMemoryBytes() {
-        return (long) words.length * Long.BYTES;
+        return 2L * words.length * Long.BYTES;
+    }
+
+    /** {@code segment} must have codes. */
+    MaskedSegment getSegment(IndexSegment segment) {
+        MaskedSegment masked = segments.get(segment.findRow(0));
+        return masked != null
+                ? masked
+                : segments.computeIfAbsent(segment.findRow(0), _ -> new MaskedSegment(this, segment));
+    }
+
+    /** See {@link MaskedSegment#selectCodes}. */
+    CodedRows selectCodes(IndexSegment segment) {
+        return getSegment(segment).selectCodes(segment, memoryReserver);
+    }
+
+    /** Returns the bits of 1 to 64 rows from {@code firstRow} on. */
+    long getBits(int firstRow, int rowCount) {
+        long bits = words[firstRow / Long.SIZE] >>> firstRow;
+        if (firstRow % Long.SIZE + rowCount > Long.SIZE) {
+            bits |= words[firstRow / Long.SIZE + 1] << -firstRow;
+        }
+        return bits & (-1L >>> -rowCount);
     }
 
     int getShardRowCount() {

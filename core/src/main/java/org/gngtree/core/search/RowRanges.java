@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.filter.SplitPlanes;
-import org.gngtree.core.shard.IndexSegment;
+import org.gngtree.core.shard.CodedRows;
 import org.gngtree.core.shard.PlaneTree;
 
 /**
@@ -91,7 +91,7 @@ final class RowRanges {
     }
 
     /** Returns the blocks of the codes of {@code segment} that have such a row. */
-    long[] selectBlocks(IndexSegment segment, int firstRow, int endRow, double limit) {
+    long[] selectBlocks(CodedRows segment, int firstRow, int endRow, double limit) {
         long[] blocks = new long[CodeSegment.MAX_BLOCK_COUNT / Long.SIZE];
         for (int range = findRange(firstRow); range < rangeCount && firstRows[range] < endRow; range++) {
             int start = segment.countCodesBefore(Math.max(firstRow, firstRows[range]));

@@ -3,12 +3,15 @@ package org.gngtree.core.search;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.gngtree.core.codes.CandidateSink;
 import org.gngtree.core.codes.CodeProbe;
-import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.codes.SegmentScanner;
+import org.gngtree.core.shard.CodedRows;
 import org.gngtree.core.shard.IndexSegment;
 import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.SegmentSpan;
@@ -79,23 +82,29 @@ final class SubtreePass {
         if (!segment.getExactLeaves().isEmpty()) {
             accepted.forEach(scanner -> scanner.scanExactLeaves(segment));
         }
-        CodeSegment codes = segment.getCodes();
-        if (codes == null) {
+        if (segment.getCodes() == null) {
             return;
         }
-        List<CodeProbe> probes = new ArrayList<>(accepted.size());
-        List<CandidateSink> sinks = new ArrayList<>(accepted.size());
+        // The tasks of a request share one mask, so there is seldom a second batch.
+        Map<CodedRows, ProbeBatch> batches = new LinkedHashMap<>(2);
         for (VisitScanner scanner : accepted) {
-            CandidateSink sink = scanner.scanCells(span) ? null : scanner.createSink(segment);
+            if (scanner.scanCells(span)) {
+                continue;
+            }
+            CodedRows codes = scanner.selectCodes(segment);
+            CandidateSink sink = scanner.createSink(segment, codes);
             if (sink != null) {
-                probes.add(scanner.getProbe());
-                sinks.add(sink);
+                ProbeBatch batch =
+                        batches.computeIfAbsent(codes, _ -> new ProbeBatch(new ArrayList<>(), new ArrayList<>()));
+                batch.probes.add(scanner.getProbe());
+                batch.sinks.add(sink);
             }
         }
-        if (!probes.isEmpty()) {
-            SegmentScanner.scanRows(codes, probes, sinks);
-        }
+        batches.forEach((codes, batch) ->
+                SegmentScanner.scanRows(Objects.requireNonNull(codes.getCodes()), batch.probes, batch.sinks));
     }
+
+    private record ProbeBatch(List<CodeProbe> probes, List<CandidateSink> sinks) {}
 
     private record PendingSpan(SegmentSpan span, List<VisitScanner> scanners) {}
 }

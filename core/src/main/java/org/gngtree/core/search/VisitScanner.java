@@ -8,6 +8,7 @@ import org.gngtree.core.codes.CandidateSink;
 import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.filter.BoxBounds;
+import org.gngtree.core.shard.CodedRows;
 import org.gngtree.core.shard.ExactRows;
 import org.gngtree.core.shard.IndexNode;
 import org.gngtree.core.shard.IndexSegment;
@@ -166,14 +167,20 @@ final class VisitScanner {
         return true;
     }
 
-    /** Returns the receiver of a scan of the codes of the {@code segment} that was entered last, or null if none of them can be a hit. */
+    /** Returns the codes to scan in {@code segment}, which must have some. A box needs all, because it maps codes to leaves. */
+    CodedRows selectCodes(IndexSegment segment) {
+        return mask == null || shape instanceof QueryShape.Box ? segment : mask.selectCodes(segment);
+    }
+
+    /** Returns the receiver of a scan of the {@code codes} of the {@code segment} that was entered last, or null if none of them can be a hit. */
     @Nullable
-    CandidateSink createSink(IndexSegment segment) {
+    CandidateSink createSink(IndexSegment segment, CodedRows codes) {
         int start = Math.max(spanFirstRow, visit.firstRow());
         int end = Math.min(spanEndRow, visit.endRow());
-        long[] blocks = ranges.selectBlocks(segment, start, end, candidates.getLimit());
-        if (mask != null) {
-            clearMaskedBlocks(mask, segment, blocks);
+        long[] blocks = ranges.selectBlocks(codes, start, end, candidates.getLimit());
+        MaskedSegment masked = mask != null && codes instanceof IndexSegment ? mask.getSegment(segment) : null;
+        if (masked != null) {
+            masked.retainBlocks(blocks);
         }
         if (Arrays.equals(blocks, NO_BLOCKS)) {
             return null;
@@ -181,24 +188,17 @@ final class VisitScanner {
         IndexNode scanned = visit.scannedNode();
         int scannedCount = scanned == null
                 ? 0
-                : segment.countCodes(Math.max(start, scanned.firstRow()), Math.min(end, scanned.getEndRow()));
-        return new SegmentSink(segment, blocks, segment.countCodes(start, end) - scannedCount);
-    }
-
-    private static void clearMaskedBlocks(RowMask mask, IndexSegment segment, long[] blocks) {
-        int codeCount = Objects.requireNonNull(segment.getCodes()).getRowCount();
-        for (int block = 0; block * CodeSegment.BLOCK_ROW_COUNT < codeCount; block++) {
-            int firstCodeIndex = block * CodeSegment.BLOCK_ROW_COUNT;
-            int lastCodeIndex = Math.min(codeCount, firstCodeIndex + CodeSegment.BLOCK_ROW_COUNT) - 1;
-            if ((blocks[block / Long.SIZE] & (1L << block)) != 0
-                    && !mask.containsRows(segment.findRow(firstCodeIndex), segment.findRow(lastCodeIndex) + 1, 1)) {
-                blocks[block / Long.SIZE] ^= 1L << block;
-            }
-        }
+                : codes.countCodes(Math.max(start, scanned.firstRow()), Math.min(end, scanned.getEndRow()));
+        return new SegmentSink(segment, codes, masked, blocks, codes.countCodes(start, end) - scannedCount);
     }
 
     private final class SegmentSink implements CandidateSink {
         private final IndexSegment segment;
+        private final CodedRows codes;
+
+        /** Null if all rows of {@link #codes} match. */
+        private final @Nullable MaskedSegment masked;
+
         private final long[] blocks;
 
         /** Keeps a row that is scanned for another task, or for a second time, out of the counts. */
@@ -208,7 +208,10 @@ final class VisitScanner {
         private boolean isLeafInside;
         private boolean isLeafOutside;
 
-        SegmentSink(IndexSegment segment, long[] blocks, int rowCount) {
+        SegmentSink(
+                IndexSegment segment, CodedRows codes, @Nullable MaskedSegment masked, long[] blocks, int rowCount) {
+            this.codes = codes;
+            this.masked = masked;
             this.blocks = blocks;
             this.segment = segment;
             uncountedRowCount = rowCount;
@@ -239,16 +242,7 @@ final class VisitScanner {
 
         @Override
         public long retainRows(int firstCodeIndex, long rows) {
-            if (mask == null) {
-                return rows;
-            }
-            long retained = rows;
-            for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
-                if (!mask.containsRow(segment.findRow(firstCodeIndex + Long.numberOfTrailingZeros(remaining)))) {
-                    retained ^= Long.lowestOneBit(remaining);
-                }
-            }
-            return retained;
+            return masked == null ? rows : rows & masked.getMatches(firstCodeIndex);
         }
 
         @Override
@@ -258,7 +252,7 @@ final class VisitScanner {
 
         @Override
         public void offerRow(int codeIndex, double rowLowerBound, double rowUpperBound) {
-            int row = segment.findRow(codeIndex);
+            int row = codes.findRow(codeIndex);
             long id = subtree.getId(row);
             if (row < spanFirstRow
                     || row >= spanEndRow

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of one segment: {@link ExactRows} for some leaves, and one {@link CodeSegment} for all others. A code index
  * counts the rows of the latter. Thread-safe.
  */
-public final class IndexSegment {
+public final class IndexSegment implements CodedRows {
     static final byte CODED_LEAF = 0;
     static final byte EXACT_LEAF = 1;
 
@@ -94,16 +94,12 @@ public final class IndexSegment {
     }
 
     /** Returns null if all leaves are stored exactly. */
+    @Override
     public @Nullable CodeSegment getCodes() {
         return codes;
     }
 
-    /** Returns the number of coded rows from {@code start} to {@code end}, exclusive. The segment must have codes. */
-    public int countCodes(int start, int end) {
-        return Math.max(0, countCodesBefore(end) - countCodesBefore(start));
-    }
-
-    /** Returns the number of coded rows below the row index {@code row}. The segment must have codes. */
+    @Override
     public int countCodesBefore(int row) {
         if (exactLeaves.isEmpty()) {
             return Math.clamp(row, firstRow, endRow) - firstRow;
@@ -114,7 +110,7 @@ public final class IndexSegment {
                         endRows[leaf] - (long) row, 0, codedLeaves.get(leaf).rowCount());
     }
 
-    /** Returns the row index of the shard that has the code {@code codeIndex}. */
+    @Override
     public int findRow(int codeIndex) {
         if (exactLeaves.isEmpty()) {
             return firstRow + codeIndex;

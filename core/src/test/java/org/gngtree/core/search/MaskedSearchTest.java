@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -83,6 +84,23 @@ class MaskedSearchTest {
     }
 
     @Test
+    void scansOnlyTheMatchingCodesOnceEnoughProbesHaveCome() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, 20_000, 16);
+        TestSearch search = TestSearch.buildIndex(rows, 256, 20_000);
+        BitSet matchingIds = new BitSet();
+        IntStream.range(0, 1000).forEach(index -> matchingIds.set(20 * index));
+        ScopedQuery task = search.createTask(Query.Radius.fromRadius(new float[16], 1e9, -1, 2000))
+                .withRowMasks(createMasks(search, matchingIds));
+
+        List<SearchResult> results =
+                SharedScan.run(Collections.nCopies(MaskedSegment.MIN_GATHERING_PROBE_COUNT, task), search);
+
+        assertThat(results.getFirst().counts().getFilteredRowCount()).isGreaterThan(10_000);
+        assertThat(results.getLast().counts().getFilteredRowCount()).isEqualTo(1000);
+        assertThat(results.getLast().hits()).isEqualTo(results.getFirst().hits());
+    }
+
+    @Test
     void refusesTheMaskOfAnotherShard() throws IOException {
         TestSearch search = TestSearch.buildIndex(TestIndex.generateRows(InputKind.CLUSTERS, 100, 2), 16, 100);
         ScopedQuery task = search.createTask(new Query.Knn(new float[2], 1));
@@ -111,6 +129,13 @@ class MaskedSearchTest {
             assertThat(search.runTask(task))
                     .as("dimension %d, query %d: %s", dimension, trial, query)
                     .isEqualTo(expectedHits.getLast());
+            if (trial % 3 == 0) {
+                // The codes are gathered during this batch, and the batch of all tasks mixes both kinds of codes.
+                assertThat(SharedScan.run(
+                                Collections.nCopies(MaskedSegment.MIN_GATHERING_PROBE_COUNT + 1, task), search))
+                        .extracting(SearchResult::hits)
+                        .containsOnly(expectedHits.getLast());
+            }
         }
         assertThat(SharedScan.run(batch, search)).extracting(SearchResult::hits).isEqualTo(expectedHits);
     }
@@ -147,7 +172,7 @@ class MaskedSearchTest {
                     .filter(row -> matchingIds.get((int) shard.getId(row)))
                     .forEach(rows::set);
             if (rows.cardinality() < shard.getRowCount()) {
-                masks.put(shard, new RowMask(rows, shard.getRowCount()));
+                masks.put(shard, new RowMask(rows, shard.getRowCount()).withGathering(_ -> true));
             }
         }
         return masks;

@@ -6,13 +6,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.SearchRequest;
 import org.gngtree.cluster.query.cache.ShardCache;
 import org.gngtree.cluster.runtime.Memoizer;
-import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.frames.ShardAttributes;
@@ -20,102 +18,76 @@ import org.gngtree.core.search.RowMask;
 import org.gngtree.core.shard.ShardIndex;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates filters on the frames of this worker's shards, and keeps the most recently used masks. Thread-safe. */
+/** Evaluates filters on the frames of this worker's shards, once for all batches of a request. Thread-safe. */
 final class FilterMasks {
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
-
     private final NodeContext node;
-    private final long maxBytes;
-    private final Memoizer<Key, RowMask> computations = new Memoizer<>();
-
-    /** In the order of use. Guarded by this instance, like {@link #usedBytes}. */
-    private final SequencedMap<Key, RowMask> masks = new LinkedHashMap<>(16, 0.75f, true);
-
-    private long usedBytes;
+    private final MaskCache cache;
+    private final Memoizer<MaskCache.Key, RowMask> computations = new Memoizer<>();
 
     FilterMasks(NodeContext node) {
         this.node = node;
-        this.maxBytes = node.memory().getFractionBytes(MemoryPool.FILTER_MASK_FRACTION);
+        this.cache = new MaskCache(node.memory(), node.scheduler());
     }
 
     /**
-     * Returns {@code otherMasks} without the rows that fail the filter of {@code request}. Cached masks need no other thread.
+     * Returns {@code liveRows} without the rows that fail the filter of {@code request}. Cached masks need no other thread.
      *
      * @param leases by shard index; they must stay open until the future completes
+     * @param liveRows the masks of the deletions of the request's snapshot
      * @param onProgress is called before each mask is computed
      */
     CompletableFuture<Map<ShardIndex, RowMask>> applyFilter(
             SearchRequest request,
             Map<Integer, ShardCache.Lease> leases,
-            Map<ShardIndex, RowMask> otherMasks,
+            Map<ShardIndex, RowMask> liveRows,
             Runnable onProgress) {
         if (request.filter().isUnconditional()) {
-            return CompletableFuture.completedFuture(otherMasks);
+            return CompletableFuture.completedFuture(liveRows);
         }
         String digest = request.filter().computeDigest();
-        Map<ShardIndex, RowMask> combined = new HashMap<>(otherMasks);
-        Map<Key, ShardCache.Lease> uncached = new LinkedHashMap<>();
+        Map<ShardIndex, RowMask> masks = new HashMap<>();
+        Map<MaskCache.Key, ShardCache.Lease> uncached = new LinkedHashMap<>();
         leases.forEach((shard, lease) -> {
-            Key key = new Key(request.getBuild().getIndexName(shard), digest);
-            RowMask mask = findMask(key);
-            if (mask == null) {
-                uncached.put(key, lease);
-            } else {
-                combined.merge(lease.getShard(), mask, RowMask::intersectWith);
-            }
+            MaskCache.Key key = new MaskCache.Key(
+                    request.getBuild().getIndexName(shard), request.snapshot().editRevision(), digest);
+            cache.findMask(key)
+                    .ifPresentOrElse(mask -> masks.put(lease.getShard(), mask), () -> uncached.put(key, lease));
         });
         if (uncached.isEmpty()) {
-            return CompletableFuture.completedFuture(combined);
+            return CompletableFuture.completedFuture(masks);
         }
         onProgress.run();
         return node.tasks().forkTask(() -> {
-            List<Map.Entry<Key, ShardCache.Lease>> entries = List.copyOf(uncached.entrySet());
+            List<Map.Entry<MaskCache.Key, ShardCache.Lease>> entries = List.copyOf(uncached.entrySet());
             List<RowMask> loaded = node.tasks()
                     .mapParallel(entries, node.scheduler().getCoreCount(), entry -> {
                         onProgress.run();
+                        MaskCache.Key key = entry.getKey();
+                        ShardCache.Lease lease = entry.getValue();
                         return computations.computeShared(
-                                entry.getKey(), () -> loadMask(entry.getKey(), request.filter(), entry.getValue()));
+                                key,
+                                () -> cache.findMask(key)
+                                        .orElseGet(() -> cache.addMask(
+                                                key,
+                                                computeMask(request.filter(), lease, liveRows.get(lease.getShard())))));
                     });
             for (int index = 0; index < entries.size(); index++) {
-                combined.merge(entries.get(index).getValue().getShard(), loaded.get(index), RowMask::intersectWith);
+                masks.put(entries.get(index).getValue().getShard(), loaded.get(index));
             }
-            return combined;
+            return masks;
         });
     }
 
-    private RowMask loadMask(Key key, RowFilter filter, ShardCache.Lease lease) {
-        RowMask cached = findMask(key);
-        if (cached != null) {
-            return cached;
-        }
+    private RowMask computeMask(RowFilter filter, ShardCache.Lease lease, @Nullable RowMask liveRows) {
         ShardAttributes attributes = new ShardAttributes(lease.getShard(), lease::loadColumn);
         try {
             attributes.loadColumns(filter.listColumns());
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
-        RowMask mask = node.scheduler()
-                .runWork(
-                        Scheduler.WorkClass.MERGE,
-                        () -> new RowMask(filter.selectRows(attributes), attributes.countRows()));
-        addMask(key, mask);
-        return mask;
+        return node.scheduler().runWork(Scheduler.WorkClass.MERGE, () -> {
+            RowMask matches = new RowMask(filter.selectRows(attributes), attributes.countRows());
+            return liveRows == null ? matches : matches.intersectWith(liveRows);
+        });
     }
-
-    private synchronized @Nullable RowMask findMask(Key key) {
-        return masks.get(key);
-    }
-
-    private synchronized void addMask(Key key, RowMask mask) {
-        if (masks.putIfAbsent(key, mask) == null) {
-            usedBytes += ENTRY_OVERHEAD_BYTES + mask.getMemoryBytes();
-        }
-        while (usedBytes > maxBytes) {
-            usedBytes -=
-                    ENTRY_OVERHEAD_BYTES + masks.pollFirstEntry().getValue().getMemoryBytes();
-        }
-    }
-
-    /** A digest keeps large operands, and values that are erased later, out of the cache. */
-    private record Key(String indexName, String filterDigest) {}
 }
