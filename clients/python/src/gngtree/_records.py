@@ -74,7 +74,7 @@ class ImportedFile:
 
 @dataclass(frozen=True)
 class Build:
-    """The status of a build. The fields from `version` to `network_bytes` are set once it has committed."""
+    """The status of a build. The fields from `version` on, except `revision`, are set once it has committed."""
 
     id: int
     dataset: str
@@ -92,6 +92,8 @@ class Build:
     phase_seconds: dict[str, float] | None = None
     network_bytes: int | None = None
     revision: int | None = None
+    row_file_row_count: int | None = None
+    moved_row_count: int | None = None
 
 
 def parse_build(reply: JsonObject) -> Build:

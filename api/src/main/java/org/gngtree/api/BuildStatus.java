@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param networkBytes the bytes that the build sent between nodes, replication included
  * @param networkBytesByPurpose {@code networkBytes} divided into control, training, shuffle and replication
  * @param phaseUsage the processor time, idle time and bytes of the workers in each phase
+ * @param rowFileRowCount the rows that came from the row files of an earlier version, and not from the chunks
+ * @param movedRowCount at most this many rows were not in a row file of the worker that built their subtree
  */
 public record BuildStatus(
         long id,
@@ -34,4 +36,6 @@ public record BuildStatus(
         @Nullable Long networkBytes,
         @Nullable Map<String, Long> networkBytesByPurpose,
         @Nullable Map<String, BuildProfile.PhaseUsage> phaseUsage,
+        @Nullable Long rowFileRowCount,
+        @Nullable Long movedRowCount,
         @Nullable String error) {}

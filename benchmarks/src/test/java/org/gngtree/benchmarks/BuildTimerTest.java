@@ -94,6 +94,8 @@ class BuildTimerTest {
                 null,
                 null,
                 null,
+                null,
+                null,
                 null);
     }
 }

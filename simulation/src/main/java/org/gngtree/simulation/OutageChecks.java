@@ -235,7 +235,9 @@ final class OutageChecks {
         SimulatedNode coordinator = random.drawElement(cluster.listNodes(node -> !node.isWorker()));
         convergence.waitUntilResolved("build-says-why-it-waits", () -> {
             BuildStatus status = client.callNode(coordinator, api -> api.getBuild(buildId));
-            return status.waitingReason() == null ? status.toString() : null;
+            // A build that needs no training sample can take all rows of that chunk from row files.
+            boolean hasAvoidedChunk = Objects.requireNonNullElse(status.rowFileRowCount(), 0L) > 0;
+            return status.waitingReason() == null && !hasAvoidedChunk ? status.toString() : null;
         });
         client.sleepBetween(Duration.ofSeconds(1), Duration.ofMinutes(2));
         recovery.run();

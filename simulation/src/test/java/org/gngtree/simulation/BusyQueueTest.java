@@ -7,9 +7,12 @@ import java.util.function.BooleanSupplier;
 import org.gngtree.api.BuildState;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Maintenance must not starve while builds follow each other without a pause. */
 class BusyQueueTest {
@@ -44,24 +47,24 @@ class BusyQueueTest {
         });
     }
 
-    /** No build reads the labels, so only the scrubber, whose interval is one minute, can find the damage. */
-    @Test
-    void scrubberFindsDamage() {
+    /** A rebuild takes the rows and labels from the previous version, so the scrubber, whose interval is one minute, must find the damage. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scrubberFindsDamage(boolean damagesLabels) {
         runScenario(() -> {
             importAndFillQueue();
             Catalog catalog = scripted.cluster.getCommittedCatalog();
-            Blob labels = catalog.requireBlob(catalog.requireDataset(scripted.dataset.getName())
-                    .input()
-                    .findChunk(0)
-                    .labelBlobName());
+            Chunk chunk =
+                    catalog.requireDataset(scripted.dataset.getName()).input().findChunk(0);
+            Blob blob = catalog.requireBlob(damagesLabels ? chunk.labelBlobName() : chunk.blobName());
             SimulatedDisk disk =
-                    scripted.listHolders(labels).getLast().getMachine().getDisk();
-            disk.getFiles().get(labels.name()).invertByte((int) labels.size() / 2);
-            assertThat(countIntactReplicas(labels)).isEqualTo(2);
+                    scripted.listHolders(blob).getLast().getMachine().getDisk();
+            disk.getFiles().get(blob.name()).invertByte((int) blob.size() / 2);
+            assertThat(countIntactReplicas(blob)).isEqualTo(2);
 
-            buildWhile(() -> countIntactReplicas(labels) < 3, Duration.ofMinutes(3));
+            buildWhile(() -> countIntactReplicas(blob) < 3, Duration.ofMinutes(3));
 
-            assertThat(countIntactReplicas(labels)).isEqualTo(3);
+            assertThat(countIntactReplicas(blob)).isEqualTo(3);
         });
     }
 

@@ -32,6 +32,8 @@ class SimulationTest {
                         "file removals",
                         "scheduled builds",
                         "digests checked",
+                        "digests of builds from row files checked",
+                        "replacements of row files",
                         "fault in phase shards",
                         "fault in phase import");
     }

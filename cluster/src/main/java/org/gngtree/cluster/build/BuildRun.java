@@ -40,8 +40,10 @@ final class BuildRun {
     private final BuildJob job;
     private final ProgressReporter progress;
     private final UpperTreeGrower grower;
+    private final InputPass pass;
     private final FinishedShards shards;
     private final VersionPublisher publisher;
+    private Build.@Nullable RowCounts rowCounts;
 
     BuildRun(
             BuildServices services,
@@ -57,6 +59,7 @@ final class BuildRun {
         this.progress = progress;
         this.grower =
                 new UpperTreeGrower(services.levelTrainer, services.checkpoints, leadership, workspace, job, progress);
+        this.pass = new InputPass(services, leadership, workspace, job);
         this.shards = new FinishedShards(node, services.replicator);
         this.publisher =
                 new VersionPublisher(node, services.replicator, services.versionLoader, leadership, job.key(), shards);
@@ -72,19 +75,17 @@ final class BuildRun {
     private void buildVersion() {
         UpperTree tree = grower.growTree(this::checkActive, levels -> {
             progress.advanceTo(BuildPhase.PARTITION, 0);
-            return services.shuffle.assignRows(workspace, job, levels).getStatistics();
+            return pass.assignRows(levels).assignment().getStatistics();
         });
         progress.advanceTo(BuildPhase.PARTITION, 0);
-        buildAndPublish(job, tree);
-    }
-
-    private void buildAndPublish(BuildJob sourcedJob, UpperTree tree) {
-        RowAssignment assignment = services.shuffle.assignRows(workspace, sourcedJob, tree.getLevels());
+        InputPass.Result result = pass.assignRows(tree.getLevels());
+        RowAssignment assignment = result.assignment();
         ShardPlan plan = loadOrSavePlan(tree, assignment);
         for (boolean isPublished = false; !isPublished; ) {
-            buildMissingShards(sourcedJob, tree, plan, assignment);
+            buildMissingShards(result.job(), tree, plan, assignment);
             if (shards.getCount() == plan.getShardCount()) {
                 progress.advanceTo(BuildPhase.COMMIT, 0);
+                rowCounts = assignment.countRows(plan, shards.listBuilders());
                 isPublished = publisher.tryPublishVersion(tree, assignment.getChecksum());
             }
         }
@@ -141,8 +142,10 @@ final class BuildRun {
                     shards.addShard(index, result);
                     reportShardProgress(plan);
                 });
+        dispatcher.postponeSpeculationWhile(pass::isReplacingRowFiles);
         dispatcher.runTasks(missingIndexes, plan::getRowCount, layout == null ? List.of() : layout.builders(), () -> {
             checkActive();
+            pass.monitorLosses();
             shards.replaceTimedOutReplicas();
         });
         shards.awaitRestorations();
@@ -166,8 +169,8 @@ final class BuildRun {
                 .sum();
         double wallSeconds =
                 (node.scheduler().getEpochMillis() - getBuild().specification().submitEpochMillis()) / 1e3;
-        Build.Outcome outcome =
-                new Build.Outcome(Math.max(phaseSum, wallSeconds), summary.networkBytes(), summary.phaseUsage(), null);
+        Build.Outcome outcome = new Build.Outcome(
+                Math.max(phaseSum, wallSeconds), summary.networkBytes(), summary.phaseUsage(), null, rowCounts);
         leadership.commitCommand(new BuildCommands.FinishBuild(job.key().id(), BuildState.COMMITTED, outcome));
     }
 }

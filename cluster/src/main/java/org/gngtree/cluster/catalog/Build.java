@@ -184,6 +184,7 @@ public record Build(
     public BuildStatus toStatus() {
         Version committed = state == BuildState.COMMITTED ? version : null;
         Map<String, Long> bytes = outcome == null ? null : outcome.networkBytes();
+        RowCounts rowCounts = outcome == null ? null : outcome.rowCounts();
         return new BuildStatus(
                 id,
                 specification.dataset(),
@@ -205,6 +206,8 @@ public record Build(
                         : bytes.values().stream().mapToLong(Long::longValue).sum(),
                 bytes,
                 outcome == null ? null : outcome.phaseUsage(),
+                rowCounts == null ? null : rowCounts.rowFileRowCount(),
+                rowCounts == null ? null : rowCounts.movedRowCount(),
                 outcome == null ? null : outcome.error());
     }
 
@@ -264,15 +267,19 @@ public record Build(
     /** A stored upper tree with {@code levelCount} levels. */
     public record Checkpoint(int levelCount, Blob blob) {}
 
-    /** What is known about a build once it is final. */
+    /** Where the rows came from; see {@link BuildStatus}. */
+    public record RowCounts(long rowFileRowCount, long movedRowCount) {}
+
+    /** What is known about a build once it is final. {@code rowCounts} is null if another leader has published its version. */
     public record Outcome(
             @Nullable Double elapsedSeconds,
             @Nullable Map<String, Long> networkBytes,
             @Nullable Map<String, BuildProfile.PhaseUsage> phaseUsage,
-            @Nullable String error) {
+            @Nullable String error,
+            @Nullable RowCounts rowCounts) {
         /** Returns the outcome of a build that did not commit. */
         public static Outcome createUncommitted(@Nullable String error) {
-            return new Outcome(null, null, null, error);
+            return new Outcome(null, null, null, error, null);
         }
     }
 }

@@ -15,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -77,6 +78,7 @@ public final class TaskDispatcher<R> {
     private double meanTaskWeight;
     private long totalStartedWeight;
     private int unfinishedCount;
+    private BooleanSupplier isSpeculationPostponed = () -> false;
 
     /**
      * Creates a dispatcher for one use.
@@ -141,6 +143,12 @@ public final class TaskDispatcher<R> {
         return taskIndexes.stream()
                 .sorted(Comparator.comparingLong(weights::applyAsLong).reversed())
                 .toList();
+    }
+
+    /** Duplicates only the tasks of slow workers while {@code condition} holds. Returns this dispatcher. */
+    public TaskDispatcher<R> postponeSpeculationWhile(BooleanSupplier condition) {
+        isSpeculationPostponed = condition;
+        return this;
     }
 
     /** Runs tasks of equal weight. */
@@ -252,14 +260,16 @@ public final class TaskDispatcher<R> {
                         .count();
         for (Task task : List.copyOf(runningTasks)) {
             boolean isDuplicated = task.runningAttemptCount > 1;
-            boolean isOverdue = scheduler.getNanoTime() - task.lastStartNanoTime > delayNanos * getRelativeSize(task);
+            // If two attempts are late, they probably wait for the same source.
+            boolean isOverdue = scheduler.getNanoTime() - task.lastStartNanoTime
+                    > delayNanos * getRelativeSize(task) * Math.max(1, task.runningAttemptCount);
             boolean isAllowed =
                     isDuplicated ? task.runningAttemptCount < MAX_CONCURRENT_ATTEMPT_COUNT : duplicateBudget > 0;
             String lastWorker = task.triedWorkers.getLast();
             if (isOverdue) {
                 stragglers.reportOverdueCall(lastWorker);
             }
-            if (((isOverdue && isAllowed) || stragglers.isSlow(lastWorker))
+            if (((isOverdue && isAllowed && !isSpeculationPostponed.getAsBoolean()) || stragglers.isSlow(lastWorker))
                     && tryStartDuplicate(task)
                     && !isDuplicated) {
                 duplicateBudget--;

@@ -61,6 +61,23 @@ public final class FileByteSource implements ByteSource {
         }
     }
 
+    /** A read into the heap passes through a temporary direct buffer, so a long range is visited in a direct one. */
+    @Override
+    public void visitPieces(long position, long endPosition, int unitSize, PieceVisitor visitor) throws IOException {
+        if (endPosition - position <= CACHED_PIECE_SIZE) {
+            ByteSource.super.visitPieces(position, endPosition, unitSize, visitor);
+            return;
+        }
+        try (AlignedBuffer aligned = AlignedBuffer.acquire()) {
+            ByteBuffer piece = aligned.createView();
+            int pieceSize = Math.min(CACHED_PIECE_SIZE, piece.capacity()) / unitSize * unitSize;
+            for (long next = position; next < endPosition; next += pieceSize) {
+                readFully(next, piece.clear().limit((int) Math.min(pieceSize, endPosition - next)));
+                visitor.visitPiece(next, piece.flip());
+            }
+        }
+    }
+
     @Override
     public ByteSource mapContents(ByteSource fallback) {
         MemorySegment contents = tryMapFile();

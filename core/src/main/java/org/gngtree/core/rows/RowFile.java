@@ -92,6 +92,11 @@ public final class RowFile implements RowReader, Closeable {
         return new RowFile(source, skipRowSections(reader, shape), null, 0);
     }
 
+    /** Returns this file on another {@code newSource}, without a read. Each block's checksum still reveals other contents. */
+    public RowFile withSource(ByteSource newSource) {
+        return new RowFile(newSource, sections, idSection, minId);
+    }
+
     /** Returns the layout of each subtree's rows. */
     static BlockLayout[] skipRowSections(SectionReader reader, ShardShape shape) throws IOException {
         BlockLayout[] sections = new BlockLayout[shape.sections().size()];

@@ -61,6 +61,8 @@ class AuditEntryTest {
                 null,
                 null,
                 null,
+                null,
+                null,
                 null);
 
         assertThat(Result.summarizeResult(build)).isEqualTo(new Result(7L, null, "d", 3L, null));

@@ -219,6 +219,9 @@ public final class DatasetHistory {
                 "digest",
                 () -> build + " differs from the single-process digest " + expectedDigest);
         trace.incrementCounter("digests checked");
+        if (Objects.requireNonNullElse(build.rowFileRowCount(), 0L) > 0) {
+            trace.incrementCounter("digests of builds from row files checked");
+        }
     }
 
     /** Builds the tree on one thread from all rows, without upper levels, chunks or shards. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.simulation.cluster.ClusterListener;
@@ -78,6 +79,9 @@ public final class FaultInjector implements ClusterListener {
 
     @Override
     public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+        if (committed && command instanceof BuildSources.ReplaceRowFiles) {
+            cluster.getTrace().incrementCounter("replacements of row files");
+        }
         if (enabled) {
             String trigger =
                     (committed ? "commit " : "proposal ") + command.getClass().getSimpleName();

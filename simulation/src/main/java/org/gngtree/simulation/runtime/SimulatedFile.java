@@ -45,6 +45,14 @@ public final class SimulatedFile {
         }
     }
 
+    /** Overwrites the whole file with {@code contents}. */
+    public void replaceContents(byte[] contents) {
+        damaged = true;
+        bytes = contents.clone();
+        size = contents.length;
+        syncedSize = size;
+    }
+
     /** Inverts the byte at {@code position}. */
     public void invertByte(int position) {
         damaged = true;

@@ -1,6 +1,7 @@
 package org.gngtree.simulation.workload;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.gngtree.api.BuildRequest;
@@ -20,6 +21,7 @@ public final class BuildClient {
     private final SimulationRandom random;
     private final BuildHistory history;
     private final boolean largeCluster;
+    private final Map<String, BuildRequest> lastRequests = new HashMap<>();
     private int keyCount;
 
     public BuildClient(SimulatedCluster cluster, BuildHistory history) {
@@ -40,7 +42,14 @@ public final class BuildClient {
         long minRowCount = dataset.getAcknowledgedRowCount();
         BuildStatus status = client.callWithRetries(key, api -> api.submitBuild(dataset.getName(), request, key));
         history.recordSubmission(dataset, request, minRowCount, status);
+        lastRequests.put(dataset.getName(), request);
         return status.id();
+    }
+
+    /** Submits a nightly build, which has the parameters of the previous one if there is any, and returns its id. */
+    public long repeatBuild(DatasetHistory dataset) {
+        BuildRequest request = lastRequests.get(dataset.getName());
+        return request == null ? submitBuild(dataset) : submitBuild(dataset, request);
     }
 
     /** Like {@link #submitBuild(DatasetHistory)}, with a plan that writes row files. */

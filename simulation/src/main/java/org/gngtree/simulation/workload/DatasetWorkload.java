@@ -110,7 +110,7 @@ public final class DatasetWorkload {
     }
 
     private void runBuild() {
-        long buildId = builds.submitBuild(history);
+        long buildId = random.nextBoolean() ? builds.repeatBuild(history) : builds.submitBuild(history);
         if (random.drawChance(0.15)) {
             client.sleepBetween(Duration.ofMillis(10), Duration.ofSeconds(5));
             builds.cancelBuild(buildId);

@@ -363,6 +363,8 @@ final class SampleHistory {
                 null,
                 null,
                 null,
+                null,
+                null,
                 null);
     }
 

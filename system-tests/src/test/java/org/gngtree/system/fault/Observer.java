@@ -3,12 +3,14 @@ package org.gngtree.system.fault;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -27,6 +29,7 @@ final class Observer implements Consumer<Operation> {
     private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
     private final Map<String, AtomicLong> answerCounts = new ConcurrentHashMap<>();
     private final AtomicReference<BuildStatus> latestCommit = new AtomicReference<>();
+    private final AtomicBoolean hasRowFileCommit = new AtomicBoolean();
     private final AtomicLong latestBuildId = new AtomicLong();
 
     Observer(String dataset) {
@@ -43,6 +46,7 @@ final class Observer implements Consumer<Operation> {
         for (BuildStatus build : operation.parseBuilds()) {
             latestBuildId.accumulateAndGet(build.id(), Math::max);
             if (build.state() == BuildState.COMMITTED && build.dataset().equals(dataset)) {
+                hasRowFileCommit.compareAndSet(false, Objects.requireNonNullElse(build.rowFileRowCount(), 0L) > 0);
                 latestCommit.updateAndGet(latest -> latest == null || build.id() > latest.id() ? build : latest);
             }
         }
@@ -56,6 +60,11 @@ final class Observer implements Consumer<Operation> {
 
     BuildStatus getLatestCommit() {
         return latestCommit.get();
+    }
+
+    /** Returns whether a committed build has read row files. */
+    boolean hasRowFileCommit() {
+        return hasRowFileCommit.get();
     }
 
     long getLatestBuildId() {

@@ -269,6 +269,7 @@ final class Scenario {
         script.run(this);
         logEvent("all faults have ended");
         requireQueries(List.of(), this::awaitWrites);
+        Waiting.waitUntil("a build that reads row files", observer::hasRowFileCommit);
         workload.stopClientsAndAudit();
         listFiles();
         assertThat(cluster.getNodes()).noneMatch(NodeProcess::hasExitedByItself);

@@ -51,6 +51,11 @@ public final class FinishedShards {
                 .toList();
     }
 
+    /** Returns the first replica of each shard, which has built it unless it was lost since. */
+    public List<String> listBuilders() {
+        return listBlobs().stream().map(blob -> blob.replicas().getFirst()).toList();
+    }
+
     List<Blob> listBlobs() {
         return results.values().stream().map(ShardResult::blob).toList();
     }

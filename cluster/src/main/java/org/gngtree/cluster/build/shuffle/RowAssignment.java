@@ -2,10 +2,14 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.NodeStatistics;
 import org.gngtree.core.tree.NodeOrder;
 
@@ -57,6 +61,24 @@ public final class RowAssignment {
                 .filter(worker -> Arrays.stream(rangeIndexes).noneMatch(worker::isOccupied))
                 .forEach(worker -> worker.partitions().forEach(partitions::set));
         return partitions;
+    }
+
+    /** Counts the rows from row files, and those that the builders of {@code plan} lacked. {@code builders} is by shard index. */
+    public Build.RowCounts countRows(ShardPlan plan, List<String> builders) {
+        long movedRowCount = 0;
+        for (int shardIndex = 0; shardIndex < builders.size(); shardIndex++) {
+            WorkerSummary builder = workers.get(builders.get(shardIndex));
+            Map<Integer, Long> localCounts = builder == null ? Map.of() : builder.clusteredCounts();
+            movedRowCount += plan.getRowCount(shardIndex)
+                    - Arrays.stream(plan.getTreeNodeIds(shardIndex))
+                            .mapToLong(treeNodeId -> localCounts.getOrDefault(treeNodeId, 0L))
+                            .sum();
+        }
+        return new Build.RowCounts(
+                workers.values().stream()
+                        .mapToLong(WorkerSummary::clusteredRowCount)
+                        .sum(),
+                movedRowCount);
     }
 
     RowAssignment merge(RowAssignment other) {

@@ -69,11 +69,18 @@ final class SortTask implements PartitionTask<Integer, RowAssignment> {
     public Function<List<Integer>, RowAssignment> prepareTask(Workspace workspace, BuildJob job, Integer levelCount) {
         SampleStore.discardSamples(workspace);
         RunStore store = stores.getStore(workspace, job, levelCount);
-        return batch -> summarizeBatch(
-                store,
-                workspace.getSources(job),
-                batch,
-                store.startBatch(job, batch).stream().map(Tasks::joinUnwrapped).toList());
+        SourcePlan sources = workspace.getSources(job);
+        return batch -> {
+            // A run serves all its rows, so that of a chunk must have none from a row file that proves to be wrong.
+            store.startBatch(job, batch.stream().filter(sources::isClustered).toList());
+            return summarizeBatch(
+                    store,
+                    sources,
+                    batch,
+                    store.startBatch(job, batch).stream()
+                            .map(Tasks::joinUnwrapped)
+                            .toList());
+        };
     }
 
     private RowAssignment summarizeBatch(
@@ -99,7 +106,14 @@ final class SortTask implements PartitionTask<Integer, RowAssignment> {
             ranges.set(WorkerSummary.getRangeIndex(store.getOrder(), treeNodeId));
         }
         WorkerSummary summary = new WorkerSummary(
-                batch, ranges.toByteArray(), selectLargestCounts(clustered), sources.countMaxRows(batch), readNanos);
+                batch,
+                ranges.toByteArray(),
+                selectLargestCounts(clustered),
+                Arrays.stream(clustered.listTreeNodeIds())
+                        .mapToLong(clustered::getRowCount)
+                        .sum(),
+                sources.countMaxRows(batch),
+                readNanos);
         return new RowAssignment(total, checksum, new TreeMap<>(Map.of(node.getName(), summary)));
     }
 

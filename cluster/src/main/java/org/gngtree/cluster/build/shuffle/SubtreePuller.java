@@ -2,13 +2,18 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.source.RowSources;
+import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.catalog.BuildSources;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
-import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.core.shuffle.RowSegments;
 import org.jspecify.annotations.Nullable;
 
@@ -36,22 +41,63 @@ final class SubtreePuller {
         this.localSource = localSource;
     }
 
-    /** Adds each row that {@code request} names to {@code collector} once. */
+    /**
+     * Adds each row that {@code request} names to {@code collector} once. If a row file that it needs is replaced, it keeps the rows so far, and
+     * continues with the partitions that the later generation adds.
+     */
     void pullRows(Workspace workspace, SubtreeRequest request, RowSegments.Collector collector) {
-        try (SubtreeSink sink = new SubtreeSink(node.scheduler(), request.partitions(), collector)) {
-            new Scatter<Integer, Boolean>(
-                            node.scheduler(),
-                            HEDGE_POLICY,
-                            workspace.getOwners().loadReplicaOrder(request.job()),
-                            workspace.getOwners().guardCall(request.job(), (worker, partitions) -> {
-                                pullPartitions(workspace, request, worker, partitions, sink);
-                                return true;
-                            }))
-                    .limitConcurrency(computeCallLimit(workspace))
-                    .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
-                    .monitorStragglersWith(node.catalogClient().getSpeeds())
-                    .streamReplies(request.partitions(), _ -> {});
+        RowSources sources = workspace.getRowSources();
+        SubtreeRequest pull = request;
+        Catalog catalog = node.getCatalog();
+        if (sources.hasLostRowFile(catalog, pull.job().sourceGeneration(), pull.partitions())) {
+            pull = advanceGeneration(workspace, catalog, pull, pull.partitions());
         }
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+            try (SubtreeSink sink = new SubtreeSink(node.scheduler(), pull.partitions(), collector)) {
+                if (!isFirstAttempt) {
+                    sink.expectRepeatedRows();
+                }
+                try {
+                    pullFromOwners(workspace, pull, sink);
+                    return;
+                } catch (ApiException error) {
+                    int generation = pull.job().sourceGeneration();
+                    if (generation == BuildSources.NO_GENERATION) {
+                        throw error;
+                    }
+                    catalog = node.catalogClient().readLatest();
+                    if (sources.findGeneration(catalog) == generation) {
+                        throw error;
+                    }
+                    pull = advanceGeneration(
+                            workspace, catalog, pull, sink.listUnfinishedPartitions(pull.partitions()));
+                }
+            }
+        }
+    }
+
+    /** Returns the request for those of {@code missingPartitions} that the latest generation still has, and for the partitions that it adds. */
+    private static SubtreeRequest advanceGeneration(
+            Workspace workspace, Catalog catalog, SubtreeRequest pull, List<Integer> missingPartitions) {
+        BuildJob job = pull.job().withSources(workspace.getRowSources().findGeneration(catalog), catalog.revision());
+        Set<Integer> skipped = new HashSet<>(workspace.getSources(pull.job()).listPartitionIndexes());
+        missingPartitions.forEach(skipped::remove);
+        List<Integer> partitions = workspace.getSources(job).listPartitionIndexes().stream()
+                .filter(index -> !skipped.contains(index))
+                .toList();
+        return new SubtreeRequest(job, pull.levelCount(), partitions, pull.treeNodeIds(), null);
+    }
+
+    private void pullFromOwners(Workspace workspace, SubtreeRequest request, SubtreeSink sink) {
+        workspace
+                .getOwners()
+                .createScatter(request.job(), HEDGE_POLICY, (worker, partitions) -> {
+                    pullPartitions(workspace, request, worker, partitions, sink);
+                    return true;
+                })
+                .limitConcurrency(computeCallLimit(workspace))
+                .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
+                .streamReplies(request.partitions(), _ -> {});
     }
 
     private int computeCallLimit(Workspace workspace) {

@@ -48,6 +48,11 @@ final class SubtreeSink implements AutoCloseable {
         partitions.forEach(unstartedPartitions::clear);
     }
 
+    /** Announces that the collector has rows of an earlier pull. */
+    void expectRepeatedRows() {
+        mayRepeatRows = true;
+    }
+
     /** Records that all rows of {@code partitions} have been added. */
     synchronized void finishPartitions(List<Integer> partitions) {
         partitions.forEach(unfinishedPartitions::clear);

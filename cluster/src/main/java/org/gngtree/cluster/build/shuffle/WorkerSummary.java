@@ -12,12 +12,14 @@ import org.gngtree.core.tree.NodeOrder;
  *
  * @param occupiedRanges a bit per range of subtree ranks that has rows; see {@link #getRangeIndex}
  * @param clusteredCounts the largest row counts in its row files, by tree node id
+ * @param clusteredRowCount all live rows in its row files
  * @param readRowCount the rows that it has read in {@code readNanos} of one task slot's time
  */
 record WorkerSummary(
         List<Integer> partitions,
         byte[] occupiedRanges,
         SortedMap<Integer, Long> clusteredCounts,
+        long clusteredRowCount,
         long readRowCount,
         long readNanos) {
     private static final int MAX_RANGE_COUNT = 1 << 15;
@@ -41,6 +43,7 @@ record WorkerSummary(
                 Stream.concat(partitions.stream(), other.partitions.stream()).toList(),
                 ranges.toByteArray(),
                 counts,
+                clusteredRowCount + other.clusteredRowCount,
                 readRowCount + other.readRowCount,
                 readNanos + other.readNanos);
     }

@@ -12,6 +12,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.frames.ShardAttributes;
 import org.gngtree.core.gng.RowGroups;
@@ -31,6 +32,9 @@ final class RowFileReader implements PartitionReader {
 
     /** Null until the ids of the slice have been read. */
     private volatile @Nullable DeadRows deadRows;
+
+    /** Its source is closed. It saves each later read those of the header and the trailer. */
+    private volatile @Nullable RowFile openedFile;
 
     RowFileReader(
             SourceFiles files,
@@ -118,7 +122,7 @@ final class RowFileReader implements PartitionReader {
     private Selection loadIds(int[] rows) {
         String name = version.key().getRowsName(slice.shardIndex());
         long[] storedIds = files.store().readBulk(name, Scheduler.WorkClass.BACKGROUND, source -> {
-            RowFile file = RowFile.open(source, name, version.manifest().getSummary(slice.shardIndex()));
+            RowFile file = openFile(source, name);
             return file.hasIds() ? file.readIds(rows) : new long[0];
         });
         if (storedIds.length > 0) {
@@ -178,10 +182,18 @@ final class RowFileReader implements PartitionReader {
                 ChunkReader.chooseBlockRowCount(preferredRowCount, input.dimension()),
                 selection.rows[selection.rows.length - 1] - selection.rows[0] + 1);
         files.store().readBulk(name, Scheduler.WorkClass.BACKGROUND, source -> {
-            RowFile.open(source, name, version.manifest().getSummary(slice.shardIndex()))
-                    .streamRows(selection.rows, selection.ids, blockRowCount, visitor);
+            openFile(source, name).streamRows(selection.rows, selection.ids, blockRowCount, visitor);
             return true;
         });
+    }
+
+    private RowFile openFile(ByteSource source, String name) throws IOException {
+        RowFile file = openedFile;
+        if (file == null) {
+            file = RowFile.open(source, name, version.manifest().getSummary(slice.shardIndex()));
+            openedFile = file;
+        }
+        return file.withSource(source);
     }
 
     /** Ascending row indexes of the shard, and their ids. */

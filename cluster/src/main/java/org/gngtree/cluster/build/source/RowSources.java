@@ -1,6 +1,10 @@
 package org.gngtree.cluster.build.source;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -64,27 +68,53 @@ public final class RowSources {
                         () -> new LostRowSelector(manifest.getUpperTree(), manifest.getPlan(), plan.getLostShards())));
     }
 
+    /** Returns the latest generation in {@code catalog}, in which the build must have sources. */
+    public int findGeneration(Catalog catalog) {
+        return requireSources(catalog).findGeneration();
+    }
+
+    /** Returns whether {@code catalog} marks the row file of one of the partitions {@code indexes} of {@code generation} as lost. */
+    public boolean hasLostRowFile(Catalog catalog, int generation, List<Integer> indexes) {
+        if (generation == BuildSources.NO_GENERATION || findGeneration(catalog) == generation) {
+            return false;
+        }
+        SourcePlan plan = getPlan(generation);
+        BitSet lostShards = requireSources(catalog).findLostShards(findGeneration(catalog));
+        return indexes.stream()
+                .anyMatch(index -> plan.isClustered(index)
+                        && lostShards.get(plan.getRowFileSlice(index).shardIndex()));
+    }
+
     /** Throws if this node's catalog has a later generation than {@code generation}. */
     public void checkCurrent(int generation) {
-        if (requireSources(node.getCatalog()).findGeneration() > generation) {
+        if (generation != BuildSources.NO_GENERATION && findGeneration(node.getCatalog()) > generation) {
             throw createReplacementError();
         }
     }
 
-    /** Has the chunks supply the rows of the clustered partitions {@code indexes}, and returns the error that ends their reads. */
-    public ApiException replacePartitions(int generation, List<Integer> indexes, String reason) {
+    /**
+     * Has the chunks supply the rows of the clustered partitions {@code indexes}, and returns the error that ends their reads. Unless
+     * their holder has reported them itself, it is at fault, and all its row files are replaced.
+     */
+    public ApiException replacePartitions(int generation, List<Integer> indexes) {
         SourcePlan plan = getPlan(generation);
+        BuildSources sources = requireSources(node.catalogClient().readLatest());
+        BitSet lostShards = sources.findLostShards(sources.findGeneration());
+        Set<String> holders = indexes.stream()
+                .filter(index -> !lostShards.get(plan.getRowFileSlice(index).shardIndex()))
+                .map(plan::getHolder)
+                .collect(Collectors.toCollection(TreeSet::new));
         replaceShards(
-                indexes.stream()
-                        .map(index -> plan.getRowFileSlice(index).shardIndex())
-                        .distinct()
-                        .toList(),
-                reason);
+                plan.listShards(holders::contains),
+                "a call from " + node.getName() + " to " + holders + " has failed or is overdue");
         return createReplacementError();
     }
 
     /** Starts a generation without the row files of {@code shardIndexes}. If that fails, their next read repeats it. */
     void replaceShards(List<Integer> shardIndexes, String reason) {
+        if (shardIndexes.isEmpty()) {
+            return;
+        }
         Tasks.tryAction("Replacing row files", () -> {
             BuildSources sources = requireSources(node.getCatalog());
             if (!shardIndexes.stream().allMatch(sources.findLostShards(sources.findGeneration())::get)) {

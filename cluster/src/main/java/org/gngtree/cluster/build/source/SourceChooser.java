@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.source;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -83,10 +84,25 @@ public final class SourceChooser {
                 : Optional.of(new BuildSources(key, manifest, holders, List.of(lostShards)));
     }
 
-    /** The first replica of a shard answers its queries, so its copy is the most likely to be in the page cache. */
-    private List<String> findHolders(Catalog catalog, Request request, int shardCount) {
+    /** Returns those of {@code shardIndexes} whose holder is avoided, does not reply, or lacks the row file. */
+    List<Integer> listLostShards(BuildSources sources, List<Integer> shardIndexes) {
+        Map<String, BitSet> shardsByWorker = askWorkers(
+                shardIndexes.stream()
+                        .map(sources.holders()::get)
+                        .distinct()
+                        .filter(worker -> !node.peers().isAvoided(worker))
+                        .toList(),
+                new Request(sources.version(), false));
+        return shardIndexes.stream()
+                .filter(shardIndex -> !shardsByWorker
+                        .getOrDefault(sources.holders().get(shardIndex), new BitSet())
+                        .get(shardIndex))
+                .toList();
+    }
+
+    private Map<String, BitSet> askWorkers(List<String> workers, Request request) {
         Map<String, CompletableFuture<int[]>> replies = new TreeMap<>();
-        for (String worker : node.peers().listAvailableWorkers()) {
+        for (String worker : workers) {
             replies.put(
                     worker,
                     node.peers().startCall(worker, LIST_ROW_FILES, request).exceptionally(_ -> new int[0]));
@@ -95,9 +111,17 @@ public final class SourceChooser {
                 .awaitDone(
                         CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new)),
                         LIST_ROW_FILES.timeout());
+        Map<String, BitSet> shardsByWorker = new TreeMap<>();
+        replies.forEach((worker, reply) -> shardsByWorker.put(
+                worker, IntStream.of(reply.getNow(new int[0])).collect(BitSet::new, BitSet::set, BitSet::or)));
+        return shardsByWorker;
+    }
+
+    /** The first replica of a shard answers its queries, so its copy is the most likely to be in the page cache. */
+    private List<String> findHolders(Catalog catalog, Request request, int shardCount) {
         List<String> holders = new ArrayList<>(Collections.nCopies(shardCount, NO_HOLDER));
-        replies.forEach((worker, reply) -> {
-            for (int shardIndex : reply.getNow(new int[0])) {
+        askWorkers(node.peers().listAvailableWorkers(), request).forEach((worker, shards) -> {
+            for (int shardIndex : shards.stream().toArray()) {
                 Blob index = catalog.blobs().get(request.version.getIndexName(shardIndex));
                 if (index != null
                         && (holders.get(shardIndex).equals(NO_HOLDER)

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
@@ -14,6 +15,7 @@ import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.Scatter;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * replica can recompute the state, so a lost or outdated set costs time only. Thread-safe.
  */
 public final class PartitionOwners {
-    /** Follows the holder of a row file among the replicas of its partitions. It is no valid node name; see {@link #guardCall}. */
+    /** Follows the holder of a row file among the replicas of its partitions. It is no valid node name; see {@link #createScatter}. */
     private static final String INPUT_CHUNKS = "the input chunks";
 
     private final NodeContext node;
@@ -80,17 +82,22 @@ public final class PartitionOwners {
     }
 
     /**
-     * Wraps the {@code call} of a {@link Scatter} over {@link #loadReplicaOrder}. Where that would fail over from the holder of a row
-     * file or hedge it, the result has the file replaced in the next generation, and throws.
+     * Returns a scatter of {@code call} over the partitions of {@code job}. Where it would fail over from the holder of a row file, or
+     * hedge that call, it has the file replaced in the next generation and throws.
      */
-    public <R> BiFunction<String, List<Integer>, R> guardCall(BuildJob job, BiFunction<String, List<Integer>, R> call) {
-        return (worker, indexes) -> {
-            if (worker.equals(INPUT_CHUNKS)) {
-                throw sources.replacePartitions(
-                        job.sourceGeneration(), indexes, "a call of " + node.getName() + " has failed or is overdue");
-            }
-            return call.apply(worker, indexes);
-        };
+    public <R> Scatter<Integer, R> createScatter(
+            BuildJob job, HedgePolicy hedgePolicy, BiFunction<String, List<Integer>, R> call) {
+        CompletableFuture<Void> replacement = new CompletableFuture<>();
+        return new Scatter<Integer, R>(node.scheduler(), hedgePolicy, loadReplicaOrder(job), (worker, indexes) -> {
+                    if (!worker.equals(INPUT_CHUNKS)) {
+                        return call.apply(worker, indexes);
+                    }
+                    ApiException error = sources.replacePartitions(job.sourceGeneration(), indexes);
+                    replacement.completeExceptionally(error);
+                    throw error;
+                })
+                .abortOn(replacement)
+                .monitorStragglersWith(node.catalogClient().getSpeeds());
     }
 
     /** Each aggregator or relay would otherwise repeat the timeouts of its calls, for each of its own substitutes and halves. */

@@ -63,6 +63,8 @@ public final class ReduceTree<A, R> {
 
     private ReduceTotal<R> reduceRemotely(
             Workspace workspace, BuildJob receivedJob, byte[] arguments, List<Integer> partitions, int maxHeight) {
+        // The substitute of an aggregator would otherwise wait for a holder that is already replaced.
+        workspace.getRowSources().checkCurrent(receivedJob.sourceGeneration());
         Function<Integer, List<String>> replicaFunction = workspace.getOwners().loadReplicaOrder(receivedJob);
         BuildJob job = receivedJob.forwardFrom(node.getName());
         SortedMap<String, List<Integer>> partitionsByWorker = new TreeMap<>();
@@ -82,12 +84,9 @@ public final class ReduceTree<A, R> {
                 node.peers().callNode(worker, method, new Request(job, arguments, indexes, childHeight));
         ReduceTotal<R> total = new ReduceTotal<>(task);
         if (childHeight == 0) {
-            new Scatter<>(
-                            node.scheduler(),
-                            HedgePolicy.BUILD,
-                            replicaFunction,
-                            workspace.getOwners().guardCall(job, call))
-                    .monitorStragglersWith(node.catalogClient().getSpeeds())
+            workspace
+                    .getOwners()
+                    .createScatter(receivedJob, HedgePolicy.BUILD, call)
                     .streamReplies(partitions, total::addReply);
         } else {
             Scatter<List<String>, ReduceTotal.Reply> scatter = new Scatter<>(

@@ -1,0 +1,86 @@
+package org.gngtree.cluster.build;
+
+import java.time.Duration;
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.shuffle.RowAssignment;
+import org.gngtree.cluster.build.source.SourcePlanner;
+import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.catalog.BuildSources;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.core.tree.Level;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's pass over the rows of one build, which it repeats whenever row files are replaced by chunks. The workers remember the
+ * partitions that they have read, so a repetition reads only the replacements.
+ */
+final class InputPass {
+    private static final Duration REPLACEMENT_WINDOW = Duration.ofSeconds(8);
+
+    private final BuildServices services;
+    private final Leadership leadership;
+    private final Workspace workspace;
+    private final BuildJob job;
+    private final SourcePlanner planner;
+    private int seenGeneration = BuildSources.NO_GENERATION;
+    private @Nullable Long lossNanoTime;
+
+    InputPass(BuildServices services, Leadership leadership, Workspace workspace, BuildJob job) {
+        this.services = services;
+        this.leadership = leadership;
+        this.workspace = workspace;
+        this.job = job;
+        planner = new SourcePlanner(
+                services.node,
+                leadership,
+                services.sourceChooser,
+                workspace.getRowSources(),
+                job.key().id());
+    }
+
+    /** Reacts to the row files that builders have replaced since the last call. */
+    void monitorLosses() {
+        int generation = planner.findGeneration();
+        if (generation > seenGeneration) {
+            seenGeneration = generation;
+            lossNanoTime = services.node.scheduler().getNanoTime();
+        }
+        planner.startSettling();
+    }
+
+    /** Returns whether builders may be waiting for the scan of the chunks, for which their duplicates would wait too. */
+    boolean isReplacingRowFiles() {
+        return lossNanoTime != null && !services.node.tasks().hasElapsed(lossNanoTime, REPLACEMENT_WINDOW);
+    }
+
+    /** Returns the result of a pass through {@code levels} in the latest generation. */
+    Result assignRows(List<Level> levels) {
+        while (true) {
+            int generation = planner.settleGeneration();
+            BuildJob sourcedJob =
+                    job.withSources(generation, leadership.getCatalog().revision());
+            try {
+                RowAssignment assignment = services.shuffle.assignRows(workspace, sourcedJob, levels);
+                boolean matchesInput = assignment
+                        .getChecksum()
+                        .matchesInput(leadership.getCatalog().getInput(job.key().id()));
+                if (matchesInput
+                        || !planner.replaceAllRowFiles(generation, "their rows differ from the imported ones")) {
+                    seenGeneration = generation;
+                    return new Result(sourcedJob, assignment);
+                }
+                throw new ApiException(ErrorCode.UNAVAILABLE, "the row files differ from the imported rows");
+            } catch (ApiException error) {
+                if (planner.findGeneration() == generation) {
+                    throw error;
+                }
+            }
+        }
+    }
+
+    /** {@code job} names the partitions that {@code assignment} covers. */
+    record Result(BuildJob job, RowAssignment assignment) {}
+}
