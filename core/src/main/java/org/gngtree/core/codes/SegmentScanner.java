@@ -16,8 +16,8 @@ public final class SegmentScanner {
     static final float RELATIVE_MARGIN = 0x1p-12f;
     static final float ABSOLUTE_MARGIN = 0x1p-60f;
 
-    /** Limits the probes of one pass, so that their tables stay in the L2 cache. */
-    private static final int MAX_TABLE_BYTES = 512 << 10;
+    /** Limits the probes of one pass, so that their tables stay in the L2 and L3 caches. */
+    private static final int MAX_TABLE_BYTES = 2 << 20;
 
     /** More probes together need most blocks anyway. */
     private static final int MAX_NIBBLE_PROBE_COUNT = 3;

@@ -64,6 +64,13 @@ final class MappedByteSource implements ByteSource {
     }
 
     @Override
+    public void prefetchRange(long position, long size) {
+        if (size <= getSize() - position && !isCached(position, position + size)) {
+            file.prefetchRange(position, size);
+        }
+    }
+
+    @Override
     public void close() throws IOException {
         file.close();
     }

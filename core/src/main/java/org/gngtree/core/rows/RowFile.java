@@ -30,7 +30,14 @@ public final class RowFile implements RowReader, Closeable {
     /** Reading this much takes about as long as another request to the device. */
     private static final int MAX_STREAMED_GAP_SIZE = 128 << 10;
 
+    /** A mapping saves two system calls per row, but needs page faults and a check of each mebibyte. See journal/batch-scan.md. */
+    private static final long MAX_MAPPED_BYTES_PER_ROW = 512 << 10;
+
+    private static final int MIN_MAPPED_ROW_COUNT = 32;
+
     private final ByteSource source;
+    private volatile @Nullable ByteSource mapping;
+
     private final BlockLayout[] sections;
     /** The row index at which each section starts, followed by the row count. */
     private final int[] firstRows;
@@ -119,20 +126,43 @@ public final class RowFile implements RowReader, Closeable {
     public double[] measureRows(RowRequest request) throws IOException {
         Query query = request.query();
         double[] measurements = new double[request.rowIndexes().length];
-        visitRows(request.rowIndexes(), (index, values) -> measurements[index] = query.measureRow(values, 0));
+        long rowBytes = (long) firstRows[sections.length] * dimension * Float.BYTES;
+        boolean isDense =
+                request.roundRowCount() >= Math.max(MIN_MAPPED_ROW_COUNT, rowBytes / MAX_MAPPED_BYTES_PER_ROW);
+        try {
+            visitRows(
+                    isDense ? getMapping() : source,
+                    request.rowIndexes(),
+                    (index, values) -> measurements[index] = query.measureRow(values, 0));
+        } catch (InternalError error) {
+            throw new IOException("a mapped page of the row file is truncated or unreadable", error);
+        }
         return measurements;
+    }
+
+    private ByteSource getMapping() {
+        ByteSource view = mapping;
+        if (view == null) {
+            view = source.mapContents();
+            mapping = view;
+        }
+        return view;
     }
 
     /** Passes the rows at the ascending {@code rowIndexes} to {@code visitor}. Rows that are close share one read. */
     public void visitRows(int[] rowIndexes, RowVisitor visitor) throws IOException {
+        visitRows(source, rowIndexes, visitor);
+    }
+
+    private void visitRows(ByteSource view, int[] rowIndexes, RowVisitor visitor) throws IOException {
         List<SectionRecords> parts = splitBySection(rowIndexes);
         for (SectionRecords part : parts) {
-            RecordReader.prefetchRows(source, part.section, part.records);
+            RecordReader.prefetchRows(view, part.section, part.records);
         }
         RecordReader reader = new RecordReader();
         for (SectionRecords part : parts) {
             reader.visitRows(
-                    source,
+                    view,
                     part.section,
                     part.records,
                     (values, index) -> visitor.visitRow(part.firstIndex + index, values));

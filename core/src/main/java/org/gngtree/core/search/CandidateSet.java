@@ -1,9 +1,7 @@
 package org.gngtree.core.search;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +15,13 @@ final class CandidateSet {
 
     private final ScopedQuery task;
     private final int capacity;
+    private final boolean isKnn;
     private final HitCollector hits;
 
     /** Null for a large page, which would double its memory. */
     private final @Nullable HitCollector upperBounds;
 
-    private final List<Candidate> candidates = new ArrayList<>();
+    private CandidateList candidates = new CandidateList();
     private int pruningSize = MIN_PRUNING_SIZE;
 
     /** The candidates beyond the capacity, without bounds. They are in one shard, because a task then pauses. */
@@ -37,6 +36,7 @@ final class CandidateSet {
     CandidateSet(ScopedQuery task, int capacity) {
         this.task = task;
         this.capacity = capacity;
+        isKnn = task.query() instanceof Query.Knn;
         hits = new HitCollector(task.query(), task.bound());
         upperBounds = task.query().getMaxHitCount() <= capacity ? new HitCollector(task.query(), task.bound()) : null;
         updateLimit();
@@ -55,6 +55,9 @@ final class CandidateSet {
 
     /** Returns whether a row that has not been added, with an id in the inclusive range, can be a hit. */
     boolean canAccept(long minId, long maxId, double lowerBound) {
+        if (isKnn && lowerBound != limit) {
+            return lowerBound < limit;
+        }
         return hits.canAccept(minId, maxId, lowerBound)
                 && (upperBounds == null || upperBounds.canAccept(minId, maxId, lowerBound));
     }
@@ -67,10 +70,10 @@ final class CandidateSet {
 
     void addCandidate(Candidate candidate) {
         offerUpperBound(candidate.id, candidate.upperBound);
-        if (candidates.size() >= pruningSize && !isFull()) {
+        if (candidates.getSize() >= pruningSize && !isFull()) {
             removeExcludedCandidates();
-            pruningSize = Math.clamp(2L * candidates.size(), MIN_PRUNING_SIZE, capacity);
-            if (candidates.size() > capacity - capacity / 4) {
+            pruningSize = Math.clamp(2L * candidates.getSize(), MIN_PRUNING_SIZE, capacity);
+            if (candidates.getSize() > capacity - capacity / 4) {
                 overflowShard = candidate.shard;
                 overflowRows.set(candidate.row);
             }
@@ -78,7 +81,8 @@ final class CandidateSet {
         if (isFull()) {
             overflowRows.set(candidate.row);
         } else {
-            candidates.add(candidate);
+            candidates.addCandidate(
+                    candidate.shard, candidate.row, candidate.id, candidate.lowerBound, candidate.upperBound);
         }
     }
 
@@ -88,22 +92,41 @@ final class CandidateSet {
     }
 
     /**
-     * Removes and returns the candidates to measure next, by shard and row, or none if no candidate is left. The first round
+     * Removes and returns the candidates to measure next, or none if no candidate is left. The first round
      * of a kNN query has only the most promising {@code k}, whose distances exclude most others.
      */
-    List<Candidate> takeCandidates() {
+    CandidateList takeCandidates() {
         removeExcludedCandidates();
         restoreOverflowRows();
-        List<Candidate> selected = candidates;
-        if (isFirstRound && task.query() instanceof Query.Knn knn && candidates.size() > 2 * knn.k()) {
-            candidates.sort(Comparator.comparingDouble(candidate -> candidate.lowerBound + candidate.upperBound));
-            selected = candidates.subList(0, knn.k());
+        CandidateList taken = candidates;
+        if (isFirstRound && task.query() instanceof Query.Knn knn && candidates.getSize() > 2 * knn.k()) {
+            taken = takeNearest(knn.k());
+        } else {
+            candidates = new CandidateList();
         }
         isFirstRound = false;
-        List<Candidate> taken = new ArrayList<>(selected);
-        selected.clear();
-        taken.sort(Comparator.comparingLong(candidate -> ((long) candidate.shard << Integer.SIZE) | candidate.row));
         return taken;
+    }
+
+    /** Removes and returns the {@code count} candidates with the smallest estimates. */
+    private CandidateList takeNearest(int count) {
+        double[] estimates = new double[candidates.getSize()];
+        Arrays.setAll(estimates, candidates::computeEstimate);
+        Arrays.sort(estimates);
+        double maxEstimate = estimates[count - 1];
+
+        CandidateList taken = new CandidateList();
+        candidates.retainCandidates(index -> !tryTake(index, taken, candidates.computeEstimate(index) < maxEstimate));
+        candidates.retainCandidates(index ->
+                !tryTake(index, taken, taken.getSize() < count && candidates.computeEstimate(index) == maxEstimate));
+        return taken;
+    }
+
+    private boolean tryTake(int index, CandidateList taken, boolean isSelected) {
+        if (isSelected) {
+            taken.copyCandidate(candidates, index);
+        }
+        return isSelected;
     }
 
     /** Adds the distance of a result of {@link #takeCandidates}. */
@@ -130,17 +153,17 @@ final class CandidateSet {
     }
 
     private void removeExcludedCandidates() {
-        candidates.removeIf(candidate -> !isCandidate(candidate.id, candidate.lowerBound));
+        candidates.retainCandidates(index -> isCandidate(candidates.getId(index), candidates.getLowerBound(index)));
     }
 
     private void restoreOverflowRows() {
         for (int row = overflowRows.nextSetBit(0);
-                row >= 0 && candidates.size() < capacity;
+                row >= 0 && candidates.getSize() < capacity;
                 row = overflowRows.nextSetBit(row)) {
             overflowRows.clear(row);
             long id = task.shards().get(overflowShard).getId(row);
             if (isCandidate(id, 0)) {
-                candidates.add(new Candidate(overflowShard, row, id, 0, Double.POSITIVE_INFINITY));
+                candidates.addCandidate(overflowShard, row, id, 0, Double.POSITIVE_INFINITY);
             }
         }
     }

@@ -1,6 +1,7 @@
 package org.gngtree.core.search;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.codes.CodeProbe;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class QueryScanState {
     /** Keeps the reads of one request short, because a search can be suspended only between requests. */
     private static final int MAX_REQUEST_ROW_COUNT = 256;
+
+    /** A test reads the clock. */
+    private static final int ROWS_PER_CANCELLATION_TEST = 32;
 
     private final ScopedQuery task;
     private final QueryShape shape;
@@ -24,7 +28,8 @@ final class QueryScanState {
     private final @Nullable BoxFilter boxFilter;
     private boolean isCancelled;
 
-    QueryScanState(ScopedQuery task, int maxCandidateCount, CellStore cells) {
+    /** @param isBatched whether the scan has so many tasks that they share most subtrees */
+    QueryScanState(ScopedQuery task, int maxCandidateCount, CellStore cells, boolean isBatched) {
         this.cells = cells;
         for (ShardIndex shard : task.shards()) {
             task.query().checkDimension(shard.getDimension());
@@ -32,7 +37,7 @@ final class QueryScanState {
         this.task = task;
         shape = QueryShape.of(task.query());
         candidates = new CandidateSet(task, maxCandidateCount);
-        planner = new VisitPlanner(task);
+        planner = new VisitPlanner(task, isBatched);
         probe = shape.createProbe();
         boxFilter = shape instanceof QueryShape.Box query ? new BoxFilter(query.box()) : null;
     }
@@ -97,34 +102,35 @@ final class QueryScanState {
 
     /** Returns this task's requests of the next round. Rows are counted first, so a task that is too large reads none. */
     List<RowRequest> takeRequests() {
-        List<CandidateSet.Candidate> taken = isCancelled ? List.of() : candidates.takeCandidates();
+        CandidateList taken = isCancelled ? new CandidateList() : candidates.takeCandidates();
+        int[] order = taken.sortByLocation();
         List<RowRequest> requests = new ArrayList<>();
-        for (int start = 0, end = 1; end <= taken.size(); end++) {
+        for (int start = 0, end = 1; end <= order.length; end++) {
             counts.countComparison();
-            if (updateCancellation()) {
+            if ((end % ROWS_PER_CANCELLATION_TEST == 0 || end == order.length) && updateCancellation()) {
                 return List.of();
             }
-            if (end == taken.size()
+            if (end == order.length
                     || end - start == MAX_REQUEST_ROW_COUNT
-                    || taken.get(end).shard() != taken.get(start).shard()) {
-                requests.add(createRequest(taken.subList(start, end)));
+                    || taken.getShard(order[end]) != taken.getShard(order[start])) {
+                requests.add(createRequest(taken, Arrays.copyOfRange(order, start, end)));
                 start = end;
             }
         }
         return requests;
     }
 
-    private RowRequest createRequest(List<CandidateSet.Candidate> shardCandidates) {
-        int[] rowIndexes = new int[shardCandidates.size()];
+    private RowRequest createRequest(CandidateList taken, int[] indexes) {
+        int[] rowIndexes = new int[indexes.length];
         long[] ids = new long[rowIndexes.length];
         double[] lowerBounds = new double[rowIndexes.length];
-        for (int index = 0; index < ids.length; index++) {
-            rowIndexes[index] = shardCandidates.get(index).row();
-            ids[index] = shardCandidates.get(index).id();
-            lowerBounds[index] = shardCandidates.get(index).lowerBound();
+        for (int position = 0; position < ids.length; position++) {
+            rowIndexes[position] = taken.getRow(indexes[position]);
+            ids[position] = taken.getId(indexes[position]);
+            lowerBounds[position] = taken.getLowerBound(indexes[position]);
         }
         return new RowRequest(
-                task.query(), task.shards().get(shardCandidates.getFirst().shard()), rowIndexes, ids, lowerBounds);
+                task.query(), task.shards().get(taken.getShard(indexes[0])), rowIndexes, ids, lowerBounds, ids.length);
     }
 
     void acceptMeasurements(long[] ids, double[] distances) {

@@ -3,6 +3,7 @@ package org.gngtree.core.search;
 import java.util.BitSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.filter.SplitPlanes;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,18 @@ final class RouteCursor {
     /** Returns the next subtree that can hold a row within {@code limit}, which must not increase, or null. */
     @Nullable
     Match findNextSubtree(double limit) {
+        return findNextSubtree(limit, _ -> false);
+    }
+
+    /** Like {@link #findNextSubtree(double)}, but tests a subtree that {@code isCheap} only by its plane with the nearest centre. */
+    @Nullable
+    Match findNextSubtree(double limit, Predicate<RouteNode> isCheap) {
         for (Entry entry = entries.poll(); entry != null && entry.lowerBound <= limit; entry = entries.poll()) {
             RouteNode node = entry.node;
             if (!node.overlapsShards(shards)) {
                 continue;
             }
-            Halfspace halfspace = entry.siblings == null
+            Halfspace halfspace = entry.siblings == null || (node.children().isEmpty() && isCheap.test(node))
                     ? entry.parentHalfspace
                     : entry.siblings.computeHalfspace(node.childIndex(), shape.getSquaredExtent(limit));
             double lowerBound = Math.max(entry.lowerBound, shape.measureHalfspace(halfspace));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One query on some open shards.
  *
  * @param bound for a kNN query, rows with a greater squared distance are omitted; other queries ignore it
- * @param shouldCancel is tested before each segment and for each compared row
+ * @param shouldCancel is tested before each segment and after at most 32 compared rows
  * @param route null if only the subtrees' own regions exclude them
  * @param rowMasks the rows that can be hits; a shard without an entry is searched whole
  */

@@ -3,12 +3,15 @@ package org.gngtree.core.search;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.Collectors;
 import org.gngtree.core.shard.IndexSubtree;
+import org.gngtree.core.shard.ShardIndex;
 
 /**
  * An exact search for a batch of tasks that reads no rows itself. The caller alternates {@link #findRowsToMeasure} and {@link
@@ -29,8 +32,10 @@ public final class SharedScan {
 
     private static final int CANDIDATES_PER_KNN_HIT = 8;
 
-    /** The tables of more tasks would leave the L2 cache between two segments, which costs more than reading the codes again. */
-    private static final int MAX_GROUP_TASK_COUNT = 256;
+    /** With more tasks, the cache misses on their state cost more than reading the codes again. */
+    private static final int MAX_GROUP_TASK_COUNT = 512;
+
+    private static final int MIN_BATCH_TASK_COUNT = 32;
 
     private final List<QueryScanState> searches = new ArrayList<>();
     private final List<RowRequest> requests = new ArrayList<>();
@@ -41,7 +46,11 @@ public final class SharedScan {
 
     public SharedScan(List<ScopedQuery> tasks, CellStore cells) {
         for (ScopedQuery task : tasks) {
-            searches.add(new QueryScanState(task, getMaxCandidateCount(task.query(), tasks.size()), cells));
+            searches.add(new QueryScanState(
+                    task,
+                    getMaxCandidateCount(task.query(), tasks.size()),
+                    cells,
+                    tasks.size() >= MIN_BATCH_TASK_COUNT));
         }
     }
 
@@ -84,6 +93,7 @@ public final class SharedScan {
         if (pendingPasses.isEmpty()) {
             boolean isPaused = searches.stream().anyMatch(QueryScanState::isPaused);
             searches.forEach(this::addRequests);
+            countRoundRows();
             isRoundScanned = !isPaused || !requests.isEmpty();
         } else if (!pendingPasses.element().scanNextSpan()) {
             pendingPasses.remove();
@@ -123,6 +133,18 @@ public final class SharedScan {
             requests.add(request);
             requesters.add(search);
         }
+    }
+
+    private void countRoundRows() {
+        Map<ShardIndex, Integer> rowCounts = new HashMap<>();
+        requests.forEach(request -> rowCounts.merge(request.shard(), request.ids().length, Integer::sum));
+        requests.replaceAll(request -> new RowRequest(
+                request.query(),
+                request.shard(),
+                request.rowIndexes(),
+                request.ids(),
+                request.lowerBounds(),
+                Objects.requireNonNull(rowCounts.get(request.shard()))));
     }
 
     private static List<SubtreePass> planPasses(List<QueryScanState> searches) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,16 +19,21 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.BlockLayout;
+import org.gngtree.core.io.FileByteSource;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.shard.ColumnEncoder;
 import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.ShardContent;
+import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.shard.TestIndex;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -72,6 +80,39 @@ class RowFileTest {
         assertThat(shard.assembleFile(batchRowCount)).isEqualTo(shard.bytes);
         shard.rows.getValues()[7]++;
         assertThatThrownBy(() -> shard.assembleFile(batchRowCount)).isInstanceOf(CorruptDataException.class);
+    }
+
+    /** Requests of many rows read a mapping, in which a truncation is a fault of the processor. */
+    @Test
+    void truncationUnderCompiledCodeRaisesNoError(@TempDir Path directory) throws IOException {
+        TestShard shard = createShard(InputKind.CLUSTERS, 1000, 16);
+        Query query = new Query.Knn(new float[16], 1);
+        int[] rowIndexes = IntStream.range(0, 100).map(index -> 30 * index).toArray();
+        RowRequest request =
+                new RowRequest(query, openAnyIndex(), rowIndexes, new long[100], new double[100], rowIndexes.length);
+        double[] expected = IntStream.of(rowIndexes)
+                .mapToDouble(row -> query.measureRow(shard.rows.getValues(), row * 16))
+                .toArray();
+        Path path = Files.write(directory.resolve("rows"), shard.bytes);
+        SplittableRandom random = new SplittableRandom(1);
+        try (RowFile file =
+                        RowFile.open(FileByteSource.openMappable(path, System::nanoTime), INSTANCE_ID, shard.summary);
+                RandomAccessFile writer = new RandomAccessFile(path.toFile(), "rw")) {
+            for (int trial = 0; trial < 3000; trial++) {
+                assertThat(file.measureRows(request)).isEqualTo(expected);
+                if (trial % 10 == 0) {
+                    writer.setLength(random.nextInt(shard.bytes.length / 2));
+                    assertThatThrownBy(() -> file.measureRows(request)).isInstanceOf(IOException.class);
+                    writer.seek(0);
+                    writer.write(shard.bytes);
+                }
+            }
+        }
+    }
+
+    private static ShardIndex openAnyIndex() throws IOException {
+        TestIndex index = TestIndex.build(TestIndex.generateRows(InputKind.CLUSTERS, 1, 16), 1, 1);
+        return ShardIndex.open(new ArrayByteSource(index.files().getFirst()), TestIndex.INSTANCE_ID);
     }
 
     @Test
