@@ -74,8 +74,7 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
             long rows = 0;
             for (; findFirstBlock(remaining) == block; remaining &= remaining - 1) {
                 int row = Long.numberOfTrailingZeros(remaining) * SLICE_ROW_COUNT;
-                rows |= ScanKernels.SELECTED.selectSums(tile.buffer, TileReader.SUMS_OFFSET + row, maxSum)
-                        << (row % BLOCK_ROW_COUNT);
+                rows |= ScanKernels.SELECTED.selectSums(tile.buffer, row, maxSum) << (row % BLOCK_ROW_COUNT);
             }
             offerBlock(block, rows);
         }

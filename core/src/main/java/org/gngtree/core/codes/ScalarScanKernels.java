@@ -94,15 +94,13 @@ final class ScalarScanKernels implements ScanKernels {
             long firstRow = (long) block * BLOCK_ROW_COUNT;
             MemorySegment.copy(
                     buffer, ValueLayout.JAVA_BYTE, TileReader.getOffset(stage, block), codes, 0, codes.length);
-            MemorySegment.copy(
-                    buffer,
-                    ValueLayout.JAVA_BYTE,
-                    (stage == 0 ? TileReader.ZEROS_OFFSET : TileReader.SUMS_OFFSET) + firstRow,
-                    sums,
-                    0,
-                    sums.length);
+            if (stage == 0) {
+                Arrays.fill(sums, (byte) 0);
+            } else {
+                MemorySegment.copy(buffer, ValueLayout.JAVA_BYTE, firstRow, sums, 0, sums.length);
+            }
             survivors |= addEntries(codes, tables, bias, shift, sums) ? 1L << block : 0;
-            MemorySegment.copy(sums, 0, buffer, ValueLayout.JAVA_BYTE, TileReader.SUMS_OFFSET + firstRow, sums.length);
+            MemorySegment.copy(sums, 0, buffer, ValueLayout.JAVA_BYTE, firstRow, sums.length);
         }
         return survivors;
     }

@@ -40,7 +40,7 @@ interface ScanKernels {
 
     /**
      * For each row in {@code slices} of the {@code buffer} of a {@link TileReader}, sums {@code bias} and its entries in 16 tables, shifts that right by
-     * {@code shift}, and adds it to the row's sum, which starts at 0 in stage 0. Returns the slices that still have a sum below {@link #MAX_SUM}.
+     * {@code shift}, and adds it to the row's sum, which starts at 0 in stage 0, where {@code shift} is 0. Returns the slices that still have a sum below {@link #MAX_SUM}.
      */
     long scanStage(MemorySegment buffer, int stage, byte[] tables, int bias, int shift, long slices);
 

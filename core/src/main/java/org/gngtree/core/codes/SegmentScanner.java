@@ -60,7 +60,7 @@ public final class SegmentScanner {
                 kernels.selectBoxes(segment, 0, filter);
                 kernels.selectCentres(segment, 0, filter);
                 kernels.coarsenTables(filter.getFirstTables(), filter.getNibbleTables());
-                kernels.selectSums(tile.buffer, TileReader.SUMS_OFFSET, 1);
+                kernels.selectSums(tile.buffer, 0, 1);
                 kernels.scanNibbles(planes.coarse(), 0, 0b11, filter.getNibbleTables(), 0);
                 kernels.measurePositions(segment.grid, filter.lower, filter.lower);
             }

@@ -262,7 +262,7 @@ final class SimdScanKernels implements ScanKernels {
         ByteVector table15 = ByteVector.fromArray(BYTES, tables, 15 * BYTE_COUNT);
         ByteVector shiftMask = ByteVector.broadcast(BYTES, (byte) (MAX_SUM >> shift));
         int stageOffset = TileReader.getOffset(stage, 0);
-        int inputOffset = stage == 0 ? TileReader.ZEROS_OFFSET : TileReader.SUMS_OFFSET;
+
         long survivors = 0;
         for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
             int slice = Long.numberOfTrailingZeros(remaining);
@@ -315,13 +315,15 @@ final class SimdScanKernels implements ScanKernels {
             odd = odd.lanewise(
                     SUADD,
                     fromMemorySegment(BYTES, codes, 15 * COLUMN_SIZE, ORDER).selectFrom(table15));
-            ByteVector sum = even.lanewise(SUADD, odd)
-                    .reinterpretAsInts()
-                    .lanewise(LSHR, shift)
-                    .reinterpretAsBytes()
-                    .and(shiftMask)
-                    .lanewise(SUADD, ByteVector.fromMemorySegment(BYTES, buffer, inputOffset + row, ORDER));
-            sum.intoMemorySegment(buffer, TileReader.SUMS_OFFSET + row, ORDER);
+            ByteVector sum = even.lanewise(SUADD, odd);
+            if (stage != 0) {
+                sum = sum.reinterpretAsInts()
+                        .lanewise(LSHR, shift)
+                        .reinterpretAsBytes()
+                        .and(shiftMask)
+                        .lanewise(SUADD, ByteVector.fromMemorySegment(BYTES, buffer, row, ORDER));
+            }
+            sum.intoMemorySegment(buffer, row, ORDER);
             long rows = sum.compare(NE, (byte) MAX_SUM).toLong();
             // The sign bit tells whether any row is left. A branch here would be unpredictable.
             survivors |= (rows | -rows) >>> (Long.SIZE - 1) << slice;

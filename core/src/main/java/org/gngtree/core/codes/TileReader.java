@@ -27,11 +27,6 @@ final class TileReader implements AutoCloseable {
 
     static final int TILE_ROW_COUNT = TILE_BLOCK_COUNT * BLOCK_ROW_COUNT;
 
-    /** The offsets in {@link #buffer} of a zero for each row, and of the current probe's sum of table entries for each row. */
-    static final int ZEROS_OFFSET = 0;
-
-    static final int SUMS_OFFSET = TILE_ROW_COUNT;
-
     static final int STAGE_SIZE = TILE_BLOCK_COUNT * FULL_BLOCK_SIZE;
     private static final int CACHE_LINE_SIZE = 64;
 
@@ -41,6 +36,7 @@ final class TileReader implements AutoCloseable {
     /** The current probe's squared distance from each lane of a decoded block. */
     final float[] squaredDistances = new float[BLOCK_ROW_COUNT];
 
+    /** The current probe's sum of table entries for each row, and then the stages. */
     MemorySegment buffer = MemorySegment.NULL;
 
     private final byte[] page = new byte[RUN_BLOCK_COUNT * FULL_BLOCK_SIZE];
@@ -95,7 +91,7 @@ final class TileReader implements AutoCloseable {
 
     /** Returns where {@link #buffer} holds the 16 columns of one stage of a block. Those past the dimension are arbitrary. */
     static int getOffset(int stage, int blockInTile) {
-        return 2 * TILE_ROW_COUNT + stage * STAGE_SIZE + blockInTile * FULL_BLOCK_SIZE;
+        return TILE_ROW_COUNT + stage * STAGE_SIZE + blockInTile * FULL_BLOCK_SIZE;
     }
 
     CodeSegment getSegment() {
