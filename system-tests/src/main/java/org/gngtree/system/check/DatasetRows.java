@@ -43,6 +43,16 @@ public record DatasetRows(int dimension, List<RowSegment> segments) implements R
     }
 
     @Override
+    public long getFirstId() {
+        return segments.isEmpty() ? 0 : segments.getFirst().firstId();
+    }
+
+    @Override
+    public long getLastId() {
+        return segments.isEmpty() ? -1 : segments.getLast().getEndId() - 1;
+    }
+
+    @Override
     public void readBlocks(int maxBlockRowCount, BlockConsumer consumer) throws IOException {
         for (RowSegment segment : segments) {
             Iterator<RowBlock> blocks =

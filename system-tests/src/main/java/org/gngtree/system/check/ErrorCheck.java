@@ -82,8 +82,8 @@ final class ErrorCheck {
                         : String.valueOf(operation.reply()).contains("the version has no labels");
             case CANCEL_BUILD -> operation.status() == 409;
             case ABORT_IMPORT -> operation.status() == 404;
-            // FileCheck and ScheduleCheck decide whether these are deserved.
-            case GET_ROW, GET_SCHEDULE, SET_SCHEDULE -> operation.status() == 404;
+            // FileCheck, DeletionCheck and ScheduleCheck decide whether these are deserved.
+            case GET_ROW, GET_REMAINING_ROW, GET_SCHEDULE, SET_SCHEDULE -> operation.status() == 404;
             case BEGIN_IMPORT,
                     UPLOAD_CHUNK,
                     COMMIT_IMPORT,
@@ -95,6 +95,11 @@ final class ErrorCheck {
                     LIST_FILES,
                     GENERATE_SCHEDULED_DATASET,
                     DELETE_SCHEDULE,
+                    IMPORT_DELETION_ROWS,
+                    DELETE_ROWS,
+                    GET_DELETION,
+                    BUILD_REMAINING_ROWS,
+                    QUERY_REMAINING_ROWS,
                     ROLLBACK,
                     SUBMIT_BUILD,
                     GET_BUILD,

@@ -69,6 +69,7 @@ public final class HistoryChecker {
         files.checkRowReads(builds);
         files.countBuildsAfterRemovals(committedBuilds.values());
         new ScheduleCheck(history, report).checkSchedule(oracle);
+        new DeletionCheck(history, report).checkDeletions(oracle);
 
         checkFiles(options.listings(), committedBuilds.keySet(), report);
         new RevisionCheck(history, report).checkRevisions(versions.getVersions());

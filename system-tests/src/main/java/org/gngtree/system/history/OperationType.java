@@ -25,5 +25,12 @@ public enum OperationType {
     GENERATE_SCHEDULED_DATASET,
     SET_SCHEDULE,
     GET_SCHEDULE,
-    DELETE_SCHEDULE
+    DELETE_SCHEDULE,
+    /** This and the following requests concern the dataset of the {@link DeletionPlan}. */
+    IMPORT_DELETION_ROWS,
+    DELETE_ROWS,
+    GET_DELETION,
+    BUILD_REMAINING_ROWS,
+    QUERY_REMAINING_ROWS,
+    GET_REMAINING_ROW
 }

@@ -9,6 +9,8 @@ import org.gngtree.api.BuildRequest;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.Filter;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
@@ -90,6 +92,17 @@ public final class Requests {
     public Request removeFile(long fileId) {
         return new Request(
                 OperationType.REMOVE_FILE, "DELETE", datasetPath + "/files/" + fileId, fileId, createKey(), null, null);
+    }
+
+    /** Deletes the rows with {@code labels}, as the deletion with {@code index}. */
+    public Request deleteRows(long index, List<String> labels) {
+        JsonNode body = toJson(new DeletionRequest(Filter.createIn("label", labels), null));
+        return new Request(
+                OperationType.DELETE_ROWS, "POST", datasetPath + "/deletions", index, createKey(), body, null);
+    }
+
+    public Request getDeletion(long revision) {
+        return createWithoutBody(OperationType.GET_DELETION, "GET", datasetPath + "/deletions/" + revision, revision);
     }
 
     public Request listFiles() {

@@ -62,6 +62,11 @@ public final class Workload implements AutoCloseable {
         }
     }
 
+    /** Adds clients that delete rows of another dataset. */
+    public void startDeletions() throws InterruptedException, TimeoutException {
+        new DeletionClient(session).startClients();
+    }
+
     /** Lets every client finish its call or build, and then reads the final state. All faults must have ended. */
     public void stopClientsAndAudit() throws InterruptedException, TimeoutException {
         session.threads().requestStop();

@@ -149,6 +149,10 @@ final class Scenario {
         return observer;
     }
 
+    void startDeletions() throws Exception {
+        workload.startDeletions();
+    }
+
     /** Declares that the script corrupts or removes files, so that verify may report them. */
     void allowDamagedFiles() {
         allowDamagedFiles = true;

@@ -1,0 +1,157 @@
+package org.gngtree.system.check;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.StoredRow;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.system.history.Call;
+import org.gngtree.system.history.DeletionPlan;
+import org.gngtree.system.history.History;
+import org.gngtree.system.history.Operation;
+import org.gngtree.system.history.OperationType;
+
+/** Checks the reads and builds of the dataset of the {@link DeletionPlan} against its deletions. Every one of those has a reply. */
+final class DeletionCheck {
+    private final History history;
+    private final Report report;
+    private final int dimension;
+
+    /** The call that deleted each id, and the revision that it created. */
+    private final Map<Long, DeletedRow> deletedRows = new HashMap<>();
+
+    /** The highest revision that was reported as complete, by the time of that reply. */
+    private final NavigableMap<Long, Long> completeRevisions = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
+    DeletionCheck(History history, Report report) {
+        this.history = history;
+        this.report = report;
+        dimension = history.header().dimension();
+    }
+
+    void checkDeletions(DigestOracle oracle) throws IOException {
+        if (history.findOperations(OperationType.IMPORT_DELETION_ROWS).isEmpty()) {
+            report.skipProperty(Property.DELETED_ROWS);
+            return;
+        }
+        history.findCalls(OperationType.DELETE_ROWS).forEach(this::registerDeletion);
+        registerCompletions();
+        history.findOperations(OperationType.QUERY_REMAINING_ROWS).stream()
+                .filter(Operation::hasSucceeded)
+                .forEach(this::checkAnswer);
+        history.findOperations(OperationType.GET_REMAINING_ROW).forEach(this::checkRowRead);
+        for (Operation operation : history.findOperations(OperationType.BUILD_REMAINING_ROWS)) {
+            if (operation.hasSucceeded()
+                    && operation.parseReply(BuildStatus.class).state().isFinal()) {
+                BuildStatus build = operation.parseReply(BuildStatus.class);
+                String expected = oracle.computeDigest(
+                        selectRows(Objects.requireNonNull(build.revision())), build.seed(), build.leafSize());
+                checkCondition(expected.equals(build.treeDigest()), "the tree_digest is not " + expected, operation);
+            }
+        }
+    }
+
+    private void registerDeletion(Call call) {
+        List<Long> ids = DeletionPlan.listIds(
+                Objects.requireNonNull(call.getFirstAttempt().request().target()));
+        for (Operation success : call.getSuccesses()) {
+            Deletion deletion = success.parseReply(Deletion.class);
+            DeletedRow row = new DeletedRow(call.getFirstAttempt().invokedMicros(), deletion.revision());
+            checkCondition(
+                    deletion.deletedRowCount() == ids.size()
+                            && ids.stream()
+                                    .allMatch(id -> deletedRows
+                                            .computeIfAbsent(id, _ -> row)
+                                            .equals(row)),
+                    "the deletion has not deleted " + ids + " exactly once",
+                    success);
+        }
+    }
+
+    private void registerCompletions() {
+        history.findOperations(OperationType.DELETE_ROWS, OperationType.GET_DELETION).stream()
+                .filter(operation -> operation.hasSucceeded()
+                        && operation.parseReply(Deletion.class).state() == Deletion.State.COMPLETE)
+                .sorted(Comparator.comparingLong(Operation::completedMicros))
+                .forEach(operation -> completeRevisions.put(
+                        operation.completedMicros(),
+                        Math.max(
+                                completeRevisions.lastEntry().getValue(),
+                                operation.parseReply(Deletion.class).revision())));
+    }
+
+    private void checkAnswer(Operation query) {
+        Answer answer = query.parseReply(Answer.class);
+        long revision = Objects.requireNonNull(answer.revision());
+        checkCondition(
+                revision >= findCompleteRevision(query), "revision " + revision + " lacks a complete deletion", query);
+        ReferenceScan scan = new ReferenceScan(query.parseBody(QueryRequest.class));
+        RowBlock remaining = new RowBlock(dimension, 0);
+        float[] values = DeletionPlan.ROWS.generateValues(dimension);
+        streamIds(revision).forEach(id -> remaining.addRow(id, values, (int) id * dimension));
+        scan.addRows(new ScanBlock(remaining));
+        Optional<String> difference = scan.findDifference(answer);
+        checkCondition(difference.isEmpty(), difference.orElse(""), query);
+        checkCondition(
+                Arrays.stream(answer.ids())
+                        .mapToObj(DeletionPlan.ROWS::getLabel)
+                        .toList()
+                        .equals(answer.labels()),
+                "the labels differ",
+                query);
+    }
+
+    private void checkRowRead(Operation read) {
+        long id = Objects.requireNonNull(read.request().target());
+        DeletedRow deleted = deletedRows.get(id);
+        if (read.hasSucceeded()) {
+            checkCondition(
+                    deleted == null || deleted.revision > findCompleteRevision(read), "a deleted row was read", read);
+            checkCondition(
+                    DeletionPlan.ROWS.getSlice(id, 1).matchesRow(read.parseReply(StoredRow.class), dimension),
+                    "the row differs",
+                    read);
+        } else if (read.status() == 404) {
+            checkCondition(
+                    deleted != null && deleted.invokedMicros < read.completedMicros(), "the row is missing", read);
+        }
+    }
+
+    private long findCompleteRevision(Operation read) {
+        return completeRevisions.lowerEntry(read.invokedMicros()).getValue();
+    }
+
+    private LongStream streamIds(long revision) {
+        return LongStream.range(0, DeletionPlan.ROW_COUNT)
+                .filter(id -> !deletedRows.containsKey(id) || deletedRows.get(id).revision > revision);
+    }
+
+    private DatasetRows selectRows(long revision) {
+        return new DatasetRows(
+                dimension,
+                streamIds(revision)
+                        .mapToObj(id -> new RowSegment(1, id, DeletionPlan.ROWS.getSlice(id, 1)))
+                        .toList());
+    }
+
+    private void checkCondition(boolean condition, String problem, Operation operation) {
+        report.countCase(Property.DELETED_ROWS);
+        if (!condition) {
+            report.addViolation(Property.DELETED_ROWS, problem + " " + operation.describeExchange());
+        }
+    }
+
+    private record DeletedRow(long invokedMicros, long revision) {}
+}
