@@ -65,3 +65,9 @@ too early that the rows are gone.
 `editedFiles` keeps the identity of each file with deleted rows as it was imported. The first design marked such a file as removed once it was
 empty or removed. The command would then have uploaded the erased person every night, for the commit to skip. It now counts as held for good,
 under no name, so its path is free for other contents.
+
+## Replacing by a key
+
+`--replace-by` is an import's commit and a deletion in one command. Here the commit is conditional on the whole revision: two enrolments of
+one person must not both survive, and which files are skipped depends on the same state. The receiving node predicts the appended files with
+the commit's own rule, and the command repeats that prediction, so a skipped file deletes nothing and a late chunk is not missed.

@@ -47,3 +47,13 @@ def test_pinned_version_outlasts_the_retention_and_blocks_the_erasure(client, ne
     assert (status.pending_row_count, status.blocking_versions) == (1, [version])
     assert version not in [retained.version for retained in new_dataset.unpin_version(version).versions]
     assert new_dataset.recover_deletions(apply=True) == Deletion(status.revision, 0)
+
+
+def test_import_replaces_the_rows_of_its_keys(new_dataset):
+    first = new_dataset.import_rows([[0.5], [1.5], [2.5]], attributes={"case": [1, 2, None]}, replace_by="case")
+    second = new_dataset.import_rows([[3.5], [4.5]], attributes={"case": [1, None]}, replace_by="case")
+
+    assert (first.deleted_row_count, second.deleted_row_count, second.row_count) == (0, 1, 4)
+    assert second.revision == first.revision + 1
+    with pytest.raises(ApiError, match="replace_by is 'person'"):
+        new_dataset.import_rows([[5.5]], attributes={"case": [2]}, replace_by="person")

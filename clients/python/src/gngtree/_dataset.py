@@ -93,6 +93,7 @@ class Dataset:
         file_name: str | None = None,
         normalize: bool = False,
         allow_rounding: bool = False,
+        replace_by: str | None = None,
     ) -> DatasetStatus:
         """Creates the dataset or appends to it: all rows or none. They become searchable with the next build.
 
@@ -111,6 +112,7 @@ class Dataset:
             file_name: The name under which `list_files` shows these rows.
             normalize: Whether to scale each row to length 1. All imports of a dataset must agree.
             allow_rounding: Whether to accept values that float32 changes by 1 or more, or merges.
+            replace_by: An attribute, or "label". The same commit deletes the earlier rows whose value occurs in `rows`.
         """
         column_options = ColumnOptions(
             _list_names(vector_columns),
@@ -128,7 +130,13 @@ class Dataset:
         )
         snapshot = self._generations.get_snapshot()
         options = ImportOptions(
-            file_name, list(bound.vector_columns), bound.label_column, normalize, allow_rounding, typed_attributes
+            file_name,
+            list(bound.vector_columns),
+            bound.label_column,
+            normalize,
+            allow_rounding,
+            typed_attributes,
+            replace_by,
         )
         status = import_rows(
             self._caller, self._path, bound.vectors, bound.labels if labels is None else labels, options

@@ -47,7 +47,12 @@ def delete_rows(caller: FailoverCaller, dataset_path: str, row_filter: JsonObjec
     """Submits a deletion, and polls until it is no longer pending."""
     body = encode_json({"filter": row_filter, "dry_run": bool(dry_run)})
     reply = caller.execute_request(create_write("POST", f"{dataset_path}/deletions", body))
-    while reply["state"] == "pending":
-        time.sleep(_POLL_SECONDS)
-        reply = caller.execute_request(Request("GET", f"{dataset_path}/deletions/{reply['revision']:d}"))
+    if reply["state"] == "pending":
+        await_deletion(caller, dataset_path, reply["revision"])
     return Deletion(reply["revision"], reply["deleted_row_count"])
+
+
+def await_deletion(caller: FailoverCaller, dataset_path: str, revision: int) -> None:
+    """Polls until no deletion up to `revision` is pending."""
+    while caller.execute_request(Request("GET", f"{dataset_path}/deletions/{revision:d}"))["state"] == "pending":
+        time.sleep(_POLL_SECONDS)

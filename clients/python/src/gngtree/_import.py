@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from ._arrays import normalize_rows, round_to_float32
 from ._attributes import AttributeColumn
+from ._deletions import await_deletion
 from ._errors import ApiError
 from ._failover import FailoverCaller
 from ._records import DatasetStatus, parse_dataset_status
@@ -37,6 +38,7 @@ class ImportOptions(NamedTuple):
     normalize: bool
     allow_rounding: bool
     attributes: Sequence[AttributeColumn] = ()
+    replace_by: str | None = None
 
 
 def import_rows(
@@ -58,6 +60,7 @@ def import_rows(
         "attribute_columns": [column.get_definition() for column in options.attributes] or None,
         "normalized": options.normalize,
         "resumable": False,
+        "replace_by": options.replace_by,
     }
     begin_request = create_write("POST", f"{dataset_path}/imports", encode_json(fields))
     session = caller.execute_request(begin_request)
@@ -68,7 +71,7 @@ def import_rows(
         chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"], options)
         chunk_count = _upload_chunks(caller, import_path, chunks, options.file_name)
         commit_request = create_write("POST", f"{import_path}/commit?chunk_count={chunk_count}")
-        return parse_dataset_status(caller.execute_request(commit_request))
+        status = parse_dataset_status(caller.execute_request(commit_request))
     except BaseException:
         # If the abort fails too, the cluster discards the import once it has been idle for two minutes.
         with suppress(ApiError):
@@ -76,6 +79,9 @@ def import_rows(
         raise
     finally:
         finished.set()
+    if status.deleted_row_count is not None:
+        await_deletion(caller, dataset_path, status.revision)
+    return status
 
 
 def _send_keepalives(caller: FailoverCaller, begin_request: Request, finished: Event) -> None:

@@ -25,7 +25,8 @@ class DatasetStatus:
     `generation` is greater than that of any deleted dataset that had the same name and any rows.
     `column_names` are the vector columns of the schema, and are empty if its axes are known by position only.
     `attribute_columns` holds the name and the type of each attribute: "string", "integer" or "date".
-    `revision` grows with each import and file removal, and never decreases for a dataset name.
+    `revision` grows with each import, file removal and deletion, and never decreases for a dataset name.
+    `deleted_row_count` counts the rows that an import with `replace_by` has deleted.
     `unindexed_row_count` counts the rows that the last version lacks.
     `rolled_back_to` is the original number of the last version, if a rollback has published it.
     """
@@ -42,6 +43,7 @@ class DatasetStatus:
     attribute_columns: tuple[tuple[str, str], ...] = ()
     revision: int = 0
     unindexed_row_count: int = 0
+    deleted_row_count: int | None = None
     rolled_back_to: int | None = None
 
 

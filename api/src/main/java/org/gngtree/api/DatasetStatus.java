@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param normalized whether every row was scaled to length 1
  * @param generation greater than that of any deleted dataset that had the same name and any rows. A read that names it
  *     as its {@code knownGeneration} is never answered from such a dataset, even by a node that has missed the deletion.
- * @param revision grows with each import and file removal, and never decreases for a dataset name
+ * @param revision grows with each import, file removal and deletion, and never decreases for a dataset name
  * @param firstBuildId builds with a lower id read none of the dataset's files, such as those of a deleted dataset with the same name
  * @param unindexedRowCount the rows that were imported after the build of the last version was submitted
  * @param rolledBackTo if a rollback has published the last version, the number under which its build first published it
  * @param matchedFiles in the reply to a commit, the files that it has skipped or that have replaced another; otherwise null
+ * @param deletedRowCount in the reply to a commit with {@link ImportRequest#replaceBy}, the rows that it has deleted; otherwise null
  */
 public record DatasetStatus(
         String name,
@@ -33,7 +34,8 @@ public record DatasetStatus(
         List<AttributeDefinition> attributeColumns,
         long unindexedRowCount,
         @Nullable Long rolledBackTo,
-        @Nullable List<MatchedFile> matchedFiles) {
+        @Nullable List<MatchedFile> matchedFiles,
+        @Nullable Long deletedRowCount) {
 
     @JsonCreator
     public DatasetStatus {}
@@ -63,6 +65,7 @@ public record DatasetStatus(
                 List.of(),
                 0,
                 null,
+                null,
                 null);
     }
 
@@ -71,7 +74,7 @@ public record DatasetStatus(
         return new DatasetSchema(dimension, columnNames, labelColumn, attributeColumns, normalized);
     }
 
-    public DatasetStatus withMatchedFiles(@Nullable List<MatchedFile> files) {
+    public DatasetStatus withCommitResult(@Nullable List<MatchedFile> files, @Nullable Long deletedCount) {
         return new DatasetStatus(
                 name,
                 dimension,
@@ -87,7 +90,8 @@ public record DatasetStatus(
                 attributeColumns,
                 unindexedRowCount,
                 rolledBackTo,
-                files);
+                files,
+                deletedCount);
     }
 
     /** A retained version. After a rollback, two versions have the same {@code buildId}. */

@@ -36,7 +36,8 @@ public interface ImportApi {
 
     /**
      * {@code POST /v1/imports/{id}/commit?chunk_count=N}: appends the chunks atomically, in index order, except those of
-     * the files that {@link DatasetStatus#matchedFiles} reports as skipped.
+     * the files that {@link DatasetStatus#matchedFiles} reports as skipped. With {@link ImportRequest#replaceBy}, {@link DeletionApi#getDeletion} for the
+     * returned revision tells when no request sees the replaced rows.
      */
     DatasetStatus commitImport(long importId, int chunkCount);
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumable if false, the cluster aborts the import after {@link #IDLE_TIMEOUT}; the default is true
  * @param replace whether a file replaces a held one with its name and other contents, which otherwise refuses the commit
  * @param skipRemoved whether the commit also skips the files that the dataset has removed; by default, if there are fingerprints
+ * @param replaceBy an attribute of the import, or "label". The commit deletes the earlier rows whose value occurs in the appended ones
  */
 public record ImportRequest(
         int dimension,
@@ -34,7 +35,8 @@ public record ImportRequest(
         @Nullable String labelColumn,
         @Nullable List<AttributeDefinition> attributeColumns,
         @Nullable Boolean replace,
-        @Nullable Boolean skipRemoved) {
+        @Nullable Boolean skipRemoved,
+        @Nullable String replaceBy) {
     public static final int MAX_FILE_COUNT = 10_000;
     /** The upper limit of the JSON form of this request and of a {@link LoadRequest}, which has each path twice. */
     public static final int MAX_JSON_BYTES = 32 << 20;
@@ -69,6 +71,7 @@ public record ImportRequest(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -95,7 +98,8 @@ public record ImportRequest(
                 schema.labelColumn(),
                 schema.attributeColumns(),
                 replace,
-                skipRemoved);
+                skipRemoved,
+                replaceBy);
     }
 
     public ImportRequest withResumable(boolean isResumable) {
@@ -111,7 +115,8 @@ public record ImportRequest(
                 labelColumn,
                 attributeColumns,
                 replace,
-                skipRemoved);
+                skipRemoved,
+                replaceBy);
     }
 
     public ImportRequest withFilePolicy(boolean replacesFiles, boolean skipsRemoved) {
@@ -127,6 +132,24 @@ public record ImportRequest(
                 labelColumn,
                 attributeColumns,
                 replacesFiles,
-                skipsRemoved);
+                skipsRemoved,
+                replaceBy);
+    }
+
+    public ImportRequest withReplaceBy(@Nullable String column) {
+        return new ImportRequest(
+                dimension,
+                expectedRowCount,
+                labelled,
+                fingerprints,
+                allowDuplicates,
+                columnNames,
+                normalized,
+                resumable,
+                labelColumn,
+                attributeColumns,
+                replace,
+                skipRemoved,
+                column);
     }
 }

@@ -90,8 +90,7 @@ final class DatasetCommands {
                             description = "The conditions that a row must meet.")
                     String filter,
             @Option(names = "--dry-run", description = "Only count the rows.") boolean isDryRun,
-            @Mixin ConnectionOptions connection)
-            throws InterruptedException {
+            @Mixin ConnectionOptions connection) {
         DeletionRequest request = new DeletionRequest(Filter.fromJson(filter), isDryRun);
         try (GngTreeClient client = connection.createClient()) {
             Deletion deletion = client.submitDeletion(name, request, null);

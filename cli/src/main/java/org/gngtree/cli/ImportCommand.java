@@ -7,6 +7,7 @@ import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.storage.AllowedSources;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +44,14 @@ final class ImportCommand implements Callable<Integer> {
     boolean replacesFiles;
 
     @Option(
+            names = "--replace-by",
+            paramLabel = "C",
+            description =
+                    "In the same commit, delete the rows whose attribute C, or label, occurs in the appended files.")
+    @Nullable
+    String replaceBy;
+
+    @Option(
             names = "--on-workers",
             description = "Have the workers read the files in parallel. Their " + AllowedSources.ENVIRONMENT_VARIABLE
                     + " must list the shared directory or the S3 endpoint.")
@@ -70,6 +79,7 @@ final class ImportCommand implements Callable<Integer> {
                 skipsImported,
                 allowsDuplicates,
                 replacesFiles,
+                replaceBy,
                 readsOnWorkers);
         try (GngTreeClient client = connection.createClient()) {
             FileImport fileImport = new FileImport(client, console, settings);

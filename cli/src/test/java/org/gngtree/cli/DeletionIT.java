@@ -21,6 +21,8 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.core.data.Buffers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Deletes a person with the command and with the Java client, and repeats the nightly import afterwards. */
@@ -91,6 +93,20 @@ class DeletionIT extends ImportFixture {
         }
         assertThat(findFiles(vector)).isEmpty();
         assertThat(findFiles(label.getBytes(StandardCharsets.UTF_8))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--on-workers=false", "--on-workers=true"})
+    void importReplacesTheRowsOfItsPersons(String reader) throws IOException {
+        assertRowCount(runImport(writeRows("a.csv", 0), "--vector-column=x", "--attribute-column=person", reader), 300);
+        Path file = writeFile("b.csv", "x,person\n1000.5,p1\n1001.5,p9\n");
+
+        runImport(file, "--replace-by=finger", reader).assertFailure("replace_by is 'finger'", "person");
+        for (long expectedCount : new long[] {100, 0}) {
+            CommandResult result = runImport(file, "--replace-by=Person", reader);
+            assertRowCount(result, 202);
+            assertThat(result.parseJson().get("deleted_row_count").asLong()).isEqualTo(expectedCount);
+        }
     }
 
     @Test

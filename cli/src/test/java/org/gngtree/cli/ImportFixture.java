@@ -50,7 +50,7 @@ abstract class ImportFixture {
                             client,
                             console,
                             new FileImport.Settings(
-                                    dataset, ReadOptions.DEFAULT, null, skipsImported, false, false, false))
+                                    dataset, ReadOptions.DEFAULT, null, skipsImported, false, false, null, false))
                     .importFiles(inputs);
         }
     }

@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkColumns;
-import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
@@ -29,7 +28,7 @@ import org.gngtree.api.ImportSession;
  * }
  */
 public final class DatasetImport implements AutoCloseable {
-    private final ClusterApi client;
+    private final GngTreeClient client;
     private final ImportSession session;
     private final int dimension;
     private final ChunkUploader uploader;
@@ -95,7 +94,7 @@ public final class DatasetImport implements AutoCloseable {
         addedRowCount += rowCount;
     }
 
-    /** Waits for the uploads and appends all rows to the dataset atomically. */
+    /** Waits for the uploads and appends all rows to the dataset atomically. With {@link ImportRequest#replaceBy}, no later request sees the replaced ones. */
     public DatasetStatus commitRows() {
         isFinished = true;
         if (chunk.position() > 0) {
@@ -105,6 +104,7 @@ public final class DatasetImport implements AutoCloseable {
         DatasetStatus status = client.commitImport(session.id(), chunkCount);
         committed = true;
         keepaliveTimer.shutdownNow();
+        client.awaitReplacement(status);
         return status;
     }
 

@@ -1,10 +1,13 @@
 package org.gngtree.client;
 
 import java.util.concurrent.TimeUnit;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionApi;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErasureStatus;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.jspecify.annotations.Nullable;
 
@@ -13,18 +16,33 @@ public sealed interface DeletionCalls extends DeletionApi permits GngTreeClient 
     ClusterConnection getConnection();
 
     /** Deletes the rows that match {@code filter}, and returns once no request can see them. */
-    default Deletion deleteRows(String dataset, Filter filter) throws InterruptedException {
+    default Deletion deleteRows(String dataset, Filter filter) {
         return awaitDeletion(submitDeletion(dataset, new DeletionRequest(filter, null), null));
     }
 
     /** Polls until {@code submitted} is no longer pending, which takes over two minutes while a node is unreachable. */
-    default Deletion awaitDeletion(Deletion submitted) throws InterruptedException {
+    default Deletion awaitDeletion(Deletion submitted) {
         Deletion deletion = submitted;
         while (deletion.state() == Deletion.State.PENDING) {
-            TimeUnit.SECONDS.sleep(1);
+            try {
+                TimeUnit.SECONDS.sleep(1);
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "interrupted while the deletion of revision " + deletion.revision() + " was pending",
+                        exception);
+            }
             deletion = getDeletion(deletion.dataset(), deletion.revision());
         }
         return deletion;
+    }
+
+    /** Returns once no request can see the rows that the commit with the reply {@code status} has replaced, if any. */
+    default void awaitReplacement(DatasetStatus status) {
+        if (status.deletedRowCount() != null) {
+            awaitDeletion(getDeletion(status.name(), status.revision()));
+        }
     }
 
     @Override

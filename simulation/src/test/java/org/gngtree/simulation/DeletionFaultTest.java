@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryRequest;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Imports, deletes, builds and rolls back under the random faults of the simulation. Each answer must be that of a scan at its revision,
+ * Imports, replaces, deletes, builds and rolls back under the random faults of the simulation. Each answer must be that of a scan at its revision,
  * which must include every deletion that was complete when the query started. Compactions run throughout, and two last builds must erase all deleted rows.
  */
 class DeletionFaultTest {
@@ -106,6 +107,14 @@ class DeletionFaultTest {
             int personCount = random.nextInt(1, 4);
             scenario.importFile(prefix + ".csv", 1, row -> prefix + row % personCount);
             IntStream.range(0, personCount).forEach(index -> persons.add(prefix + index));
+            return;
+        }
+        if (random.drawChance(0.25)) {
+            String person = random.drawElement(persons);
+            persons.remove(person);
+            DatasetStatus status = scenario.replacePerson(person);
+            tasks.add(client.startTask(() -> scenario.awaitDeletion(
+                    new Deletion(DATASET, status.revision(), status.deletedRowCount(), Deletion.State.PENDING))));
             return;
         }
         List<String> selected = random.drawElements(persons, 2);

@@ -25,7 +25,7 @@ final class DeletionModel {
     static final int DIMENSION = 4;
 
     private final List<Row> rows = new ArrayList<>();
-    private final Map<String, Long> deletionRevisions = new HashMap<>();
+    private final Map<Long, Long> deletionRevisions = new HashMap<>();
     private final Map<Long, Long> removalRevisions = new HashMap<>();
 
     static String createLabel(long id) {
@@ -36,8 +36,11 @@ final class DeletionModel {
         rows.add(new Row(vector, person, fileId, revision));
     }
 
-    void recordDeletion(String person, long revision) {
-        deletionRevisions.putIfAbsent(person, revision);
+    /** Deletes the rows of {@code person} below {@code endId}. */
+    void recordDeletion(String person, long revision, long endId) {
+        Arrays.stream(listPersonIds(person))
+                .filter(id -> id < endId)
+                .forEach(id -> deletionRevisions.merge(id, revision, Math::min));
     }
 
     void recordRemoval(long fileId, long revision) {
@@ -59,7 +62,7 @@ final class DeletionModel {
     }
 
     boolean isDeleted(long id, long revision) {
-        return deletionRevisions.getOrDefault(getRow(id).person, Long.MAX_VALUE) <= revision;
+        return deletionRevisions.getOrDefault(id, Long.MAX_VALUE) <= revision;
     }
 
     boolean isRemoved(long id, long revision) {

@@ -41,6 +41,7 @@ import org.gngtree.core.data.Buffers;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of a dataset of persons. Imports and removals must not overlap other changes, so that their revisions are known. */
 final class DeletionScenario {
@@ -92,6 +93,13 @@ final class DeletionScenario {
     /** Imports {@code name} with {@code chunkCount} chunks. {@code personFunction} maps a row index of the file to its person. */
     void importFile(String name, int chunkCount, IntFunction<String> personFunction) {
         long firstId = model.countRows();
+        addRows(chunkCount, personFunction);
+        assertThat(sendFile(name, firstId, chunkCount).revision()).isEqualTo(revision);
+    }
+
+    /** Adds the rows of the next import to the model. */
+    void addRows(int chunkCount, IntFunction<String> personFunction) {
+        long firstId = model.countRows();
         revision++;
         lastFileId++;
         for (int row = 0; row < chunkCount * CHUNK_ROW_COUNT; row++) {
@@ -100,14 +108,35 @@ final class DeletionScenario {
             IntStream.range(0, DIMENSION).forEach(axis -> vector[axis] = random.nextFloat());
             model.addRow(vector, personFunction.apply(row), lastFileId, revision);
         }
-        assertThat(sendFile(name, firstId, chunkCount).revision()).isEqualTo(revision);
     }
 
     /** Sends rows of the model as a file with a fingerprint. */
     DatasetStatus sendFile(String name, long firstId, int chunkCount) {
+        long importId = uploadFile(name, firstId, chunkCount, null);
+        return client.callWithRetries("commit", api -> api.commitImport(importId, chunkCount));
+    }
+
+    /** Imports one chunk of {@code person} in place of that person's rows. */
+    DatasetStatus replacePerson(String person) {
+        long firstId = model.countRows();
+        long expectedCount = Arrays.stream(model.listPersonIds(person))
+                .filter(id -> !model.isDeleted(id, revision))
+                .count();
+        addRows(1, _ -> person);
+        model.recordDeletion(person, revision, firstId);
+        long importId = uploadFile("enrolment-" + revision, firstId, 1, "person");
+        DatasetStatus status = client.callWithRetries("commit", api -> api.commitImport(importId, 1));
+        assertThat(status.revision()).isEqualTo(revision);
+        assertThat(status.deletedRowCount()).isEqualTo(expectedCount);
+        return status;
+    }
+
+    /** Returns the id of the open import. */
+    long uploadFile(String name, long firstId, int chunkCount, @Nullable String replaceBy) {
         String key = createKey();
-        ImportRequest request =
-                new ImportRequest(DIMENSION, 0, null, Map.of(name, "rows from " + firstId), false).withSchema(SCHEMA);
+        ImportRequest request = new ImportRequest(DIMENSION, 0, null, Map.of(name, "rows from " + firstId), false)
+                .withSchema(SCHEMA)
+                .withReplaceBy(replaceBy);
         long importId = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, key))
                 .id();
         IntStream.range(0, chunkCount).forEach(index -> {
@@ -126,7 +155,7 @@ final class DeletionScenario {
             client.runWithRetries("upload", api -> api.uploadChunk(importId, index, name, vectors.array()));
             client.runWithRetries("columns", api -> api.uploadColumns(importId, index, columns));
         });
-        return client.callWithRetries("commit", api -> api.commitImport(importId, chunkCount));
+        return importId;
     }
 
     byte[] encodeVector(long id) {
@@ -151,7 +180,7 @@ final class DeletionScenario {
     }
 
     void recordDeletion(Deletion deletion, String... persons) {
-        Arrays.stream(persons).forEach(person -> model.recordDeletion(person, deletion.revision()));
+        Arrays.stream(persons).forEach(person -> model.recordDeletion(person, deletion.revision(), model.countRows()));
         revision = Math.max(revision, deletion.revision());
     }
 

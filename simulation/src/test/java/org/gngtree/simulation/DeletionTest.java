@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.Filter;
@@ -179,6 +180,58 @@ class DeletionTest {
             assertThat(scenario.deletePersons("scattered").deletedRowCount())
                     .isEqualTo(scenario.model.listPersonIds("scattered").length);
             scenario.checkReads(client.drawNode());
+        });
+    }
+
+    @Test
+    void importReplacesAPersonInOneRevisionUnlessItIsSkipped() {
+        scenario.runWithVersion(() -> {
+            scenario.replacePerson("p3");
+            long rowCount = scenario.replacePerson("p3").rowCount();
+            scenario.checkReads(client.drawNode());
+
+            long repetitionId = scenario.uploadFile("enrolment-2", 2000, 1, "person");
+            assertThat(client.<DatasetStatus>callWithRetries("commit", api -> api.commitImport(repetitionId, 1)))
+                    .extracting(DatasetStatus::rowCount, DatasetStatus::deletedRowCount)
+                    .containsExactly(rowCount, 0L);
+            scenario.buildVersion();
+        });
+    }
+
+    @Test
+    void concurrentReplacementsLeaveOneEnrolment() {
+        scenario.runWithVersion(() -> {
+            scenario.addRows(4, _ -> "p3");
+            IntStream.range(0, 4)
+                    .mapToObj(index -> scenario.uploadFile(
+                            "file-" + index, 2000L + index * DeletionScenario.CHUNK_ROW_COUNT, 1, "person"))
+                    .toList()
+                    .stream()
+                    .map(importId -> client.startTask(
+                            () -> client.callWithRetries("commit", api -> api.commitImport(importId, 1))))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+
+            assertThat(client.callWithRetries(
+                                    "count",
+                                    api -> api.submitDeletion(
+                                            DATASET, new DeletionRequest(selectPersons("p3"), true), null))
+                            .deletedRowCount())
+                    .isEqualTo(DeletionScenario.CHUNK_ROW_COUNT);
+        });
+    }
+
+    @Test
+    void refusedCommitReplacesNothing() {
+        scenario.runWithVersion(() -> {
+            scenario.addRows(1, _ -> "p3");
+            long importId = scenario.uploadFile("base.csv", 2000, 1, "person");
+
+            assertThatThrownBy(() -> client.callWithRetries("commit", api -> api.commitImport(importId, 1)))
+                    .hasMessageContaining("has the same path");
+            assertThat(scenario.getStatus())
+                    .extracting(DatasetStatus::rowCount, DatasetStatus::revision)
+                    .containsExactly(2000L, 1L);
         });
     }
 

@@ -44,6 +44,9 @@ class LostDeletionTest {
                     .hasMessageContaining("recover-deletions");
 
             assertThat(recoverDeletions(applies).deletedRowCount()).isEqualTo(applies ? rowCount : 0);
+            assertThat(recoverDeletions(applies).deletedRowCount())
+                    .as("the repeated request")
+                    .isEqualTo(applies ? rowCount : 0);
             assertThat(countHits()).isEqualTo(applies ? 2000 - rowCount : 2000);
             purgeOrphans();
             scenario.scripted.convergence.awaitStorage();

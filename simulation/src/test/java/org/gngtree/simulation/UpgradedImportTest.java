@@ -70,7 +70,7 @@ class UpgradedImportTest {
                         begin.dimension(),
                         begin.maxChunkRowCount(),
                         begin.files(),
-                        new Import.Options(1, true, RowSchema.NONE, null, /* workerReaderVersion= */ 1, null))
+                        new Import.Options(1, true, RowSchema.NONE, null, /* workerReaderVersion= */ 1, null, null))
                 : command;
     }
 }

@@ -34,6 +34,7 @@ public final class FileImport {
             boolean skipsImported,
             boolean allowsDuplicates,
             boolean replacesFiles,
+            @Nullable String replaceBy,
             boolean readsOnWorkers) {
         LoadRequest.@Nullable S3Settings createS3Settings() {
             return s3Access == null
@@ -81,7 +82,10 @@ public final class FileImport {
                 console.printMessage("schema of dataset " + settings.dataset() + ": "
                         + status.getSchema().formatDescription());
             }
-            return status.withMatchedFiles(null);
+            client.awaitReplacement(status);
+            return status.withCommitResult(
+                    null,
+                    settings.replaceBy() == null ? null : Objects.requireNonNullElse(status.deletedRowCount(), 0L));
         }
     }
 

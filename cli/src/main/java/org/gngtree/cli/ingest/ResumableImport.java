@@ -162,6 +162,7 @@ final class ResumableImport {
                         fingerprintsByName,
                         settings.allowsDuplicates())
                 .withSchema(schema)
-                .withFilePolicy(settings.replacesFiles(), settings.skipsImported());
+                .withFilePolicy(settings.replacesFiles(), settings.skipsImported())
+                .withReplaceBy(settings.replaceBy());
     }
 }

@@ -311,6 +311,7 @@ public record Catalog(
                         .filter(original -> !original.equals(dataset.requireVersion(null)))
                         .map(Version::number)
                         .orElse(null),
+                null,
                 null);
     }
 

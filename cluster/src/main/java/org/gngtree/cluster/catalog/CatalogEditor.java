@@ -289,6 +289,11 @@ public final class CatalogEditor {
         datasets = datasets.plus(datasetName, dataset.withInput(dataset.input().withFiles(List.copyOf(keptFiles))));
     }
 
+    /** Returns dataset {@code name} with the changes of this command. */
+    Dataset requireChangedDataset(String name) {
+        return Objects.requireNonNullElseGet(datasets.get(name), () -> base.requireDataset(name));
+    }
+
     void removeDataset(Dataset dataset) {
         datasets = datasets.minus(dataset.name());
         tombstones = tombstones.plus(

@@ -30,6 +30,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(DatasetCommands.RollBack.class),
     @JsonSubTypes.Type(DatasetCommands.RemoveFile.class),
     @JsonSubTypes.Type(EditCommands.CommitDeletion.class),
+    @JsonSubTypes.Type(EditCommands.CommitReplacement.class),
     @JsonSubTypes.Type(EditCommands.AcknowledgeEdits.class),
     @JsonSubTypes.Type(EditCommands.ResolveLostEdits.class),
     @JsonSubTypes.Type(ErasureCommands.ReplaceChunks.class),

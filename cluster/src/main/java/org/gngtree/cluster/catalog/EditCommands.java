@@ -3,6 +3,7 @@ package org.gngtree.cluster.catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,20 +61,31 @@ public final class EditCommands {
             List<MatchedRows> matches) implements Command {
         public static final long OUTDATED = 0;
 
-        public boolean isKeyUsedIn(Catalog catalog) {
-            return catalog.idempotentResults().containsKey(qualifyKey());
+        public static CommitDeletion createWithoutRows(Catalog catalog, String dataset, String key) {
+            return new CommitDeletion(key, dataset, catalog.computeDatasetKey(dataset), null, List.of());
+        }
+
+        /** Returns the revision that an earlier command with this key has created. */
+        public Optional<Long> findRevision(Catalog catalog) {
+            return Optional.ofNullable(catalog.idempotentResults().get(qualifyKey()))
+                    .map(Catalog.IdempotentResult::value);
         }
 
         @Override
         public long applyTo(CatalogEditor editor) {
             Catalog catalog = editor.getBase();
+            closeOwner(editor);
+            return findRevision(catalog).isPresent() || isCurrentIn(catalog)
+                    ? editor.applyOnce(qualifyKey(), "a deletion of rows", () -> deleteRows(editor))
+                    : OUTDATED;
+        }
+
+        private void closeOwner(CatalogEditor editor) {
+            Catalog catalog = editor.getBase();
             if (file != null && isImportOpen(catalog, BlobNames.getOwnerId(file.name()))) {
                 editor.putImport(
                         catalog.requireImport(BlobNames.getOwnerId(file.name())).closeAsAborted(null));
             }
-            return isKeyUsedIn(catalog) || isCurrentIn(catalog)
-                    ? editor.applyOnce(qualifyKey(), "a deletion of rows", () -> deleteRows(editor))
-                    : OUTDATED;
         }
 
         private String qualifyKey() {
@@ -95,7 +107,7 @@ public final class EditCommands {
         }
 
         private long deleteRows(CatalogEditor editor) {
-            Dataset current = editor.getBase().requireDataset(dataset);
+            Dataset current = editor.requireChangedDataset(dataset);
             long revision = editor.advanceDatasetRevision(dataset);
             if (file == null) {
                 return revision;
@@ -160,6 +172,34 @@ public final class EditCommands {
                         current.input().withEdits(current.input().edits().withRecovery(ownerId))));
             }
             return 0;
+        }
+    }
+
+    /**
+     * Commits an import and deletes the rows that it replaces, in one revision, which it returns. Unless the dataset is still at {@code
+     * baseRevision}, it returns {@link CommitDeletion#OUTDATED}, because a concurrent import may have added such a row.
+     *
+     * @param columnFileNames the appended files, whose values have selected the rows
+     */
+    public record CommitReplacement(
+            ImportCommands.CommitImport commit,
+            long baseRevision,
+            List<String> columnFileNames,
+            CommitDeletion deletion)
+            implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Catalog catalog = editor.getBase();
+            Import source = catalog.requireImport(commit.importId());
+            if (source.state() != Import.State.OPEN
+                    || catalog.getDatasetRevision(source.dataset()) != baseRevision
+                    || !source.listAppendedColumnFiles(catalog).equals(columnFileNames)
+                    || !deletion.isCurrentIn(catalog)) {
+                deletion.closeOwner(editor);
+                return CommitDeletion.OUTDATED;
+            }
+            commit.applyTo(editor);
+            return deletion.applyTo(editor);
         }
     }
 }

@@ -51,6 +51,13 @@ final class FileAdmission {
         }
     }
 
+    List<String> listAppendedColumnFiles() {
+        return appendedFiles.stream()
+                .flatMap(file -> file.labels().stream())
+                .map(Import.Part::blobName)
+                .toList();
+    }
+
     List<MatchedFile> getMatchedFiles() {
         return List.copyOf(matchedFiles);
     }

@@ -72,9 +72,24 @@ public record Import(
         return target == null ? getSchema() : target.getSchema().mergeWith(getSchema(), dataset);
     }
 
+    /** Returns the column files that the commit would append in {@code catalog}, in id order, or nothing if it would be refused. */
+    public List<String> listAppendedColumnFiles(Catalog catalog) {
+        if (!labels.keySet().equals(chunks.keySet())) {
+            return List.of();
+        }
+        Dataset target = Objects.requireNonNullElseGet(
+                catalog.datasets().get(dataset), () -> Dataset.createEmpty(dataset, dimension, Dataset.Tombstone.NONE));
+        try {
+            return new FileAdmission(target.input(), this).listAppendedColumnFiles();
+        } catch (ApiException _) {
+            return List.of();
+        }
+    }
+
     Import withSchema(DatasetSchema schema) {
-        Options newOptions =
-                new Options(options.expectedRowCount(), options.resumable(), schema, options.workerReaderVersion());
+        Options newOptions = new Options(
+                        options.expectedRowCount(), options.resumable(), schema, options.workerReaderVersion())
+                .withReplaceBy(options.replaceBy());
         return new Import(
                 id, dataset, dimension, maxChunkRowCount, files, state, chunks, labels, newOptions, null, null, null);
     }
@@ -171,15 +186,21 @@ public record Import(
             RowSchema schema,
             @Nullable Integer readerVersion,
             @Nullable Integer workerReaderVersion,
-            @Nullable DatasetSchema declaredSchema) {
-        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE, null, null, null);
+            @Nullable DatasetSchema declaredSchema,
+            @Nullable String replaceBy) {
+        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE, null, null, null, null);
 
         public Options(
                 long expectedRowCount,
                 boolean resumable,
                 DatasetSchema declaredSchema,
                 @Nullable Integer workerReaderVersion) {
-            this(expectedRowCount, resumable, RowSchema.NONE, null, workerReaderVersion, declaredSchema);
+            this(expectedRowCount, resumable, RowSchema.NONE, null, workerReaderVersion, declaredSchema, null);
+        }
+
+        public Options withReplaceBy(@Nullable String column) {
+            return new Options(
+                    expectedRowCount, resumable, schema, readerVersion, workerReaderVersion, declaredSchema, column);
         }
     }
 

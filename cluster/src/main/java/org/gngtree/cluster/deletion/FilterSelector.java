@@ -5,14 +5,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.api.Filter;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
-import org.gngtree.cluster.query.FilterParser;
 import org.gngtree.core.attributes.RowFilter;
 
 /** Selects the rows that pass a filter. A repeated attempt evaluates it only on the chunks that are new. Not thread-safe. */
@@ -21,24 +20,18 @@ final class FilterSelector implements RowSelector {
     private static final int MAX_ID_BYTES = 32 << 20;
 
     private final RowMatcher matcher;
-    private final Filter filter;
+    private final Function<Dataset, RowFilter> filterFunction;
     private final Set<String> filteredNames = new HashSet<>();
     private final Map<String, byte[]> idsByChunk = new HashMap<>();
 
-    FilterSelector(RowMatcher matcher, Filter filter) {
+    FilterSelector(RowMatcher matcher, Function<Dataset, RowFilter> filterFunction) {
         this.matcher = matcher;
-        this.filter = filter;
+        this.filterFunction = filterFunction;
     }
 
     @Override
     public List<RowMatcher.Selection> selectRows(Catalog catalog, Dataset dataset, List<Chunk> chunks) {
-        RowFilter parsed = FilterParser.parseFilter(filter, dataset.getSchema());
-        if (parsed.isUnconditional()) {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "filter is empty or passes every row; to delete all rows, run 'gngtree dataset delete "
-                            + dataset.name() + "'");
-        }
+        RowFilter parsed = filterFunction.apply(dataset);
         idsByChunk.putAll(matcher.filterChunks(
                 catalog,
                 chunks.stream()

@@ -23,6 +23,7 @@ import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Refusal;
+import org.gngtree.cluster.deletion.ReplacingImports;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
@@ -50,8 +51,10 @@ public final class ImportService {
     private final NodeContext node;
     private final CatalogClient catalogClient;
     private final ImportChecker checker;
+    private final ReplacingImports replacements;
 
-    ImportService(NodeContext node, ImportChecker checker) {
+    ImportService(NodeContext node, ImportChecker checker, ReplacingImports replacements) {
+        this.replacements = replacements;
         this.checker = checker;
         this.node = node;
         this.catalogClient = node.catalogClient();
@@ -116,6 +119,9 @@ public final class ImportService {
             parameters.add(Arrays.asList(
                     schema.labelColumn(), schema.attributeColumns(), files.replacesFiles(), files.skipsRemoved()));
         }
+        if (request.replaceBy() != null) {
+            parameters.add(request.replaceBy());
+        }
         return parameters;
     }
 
@@ -153,7 +159,15 @@ public final class ImportService {
             return droppedFileCount;
         });
         try {
-            catalogClient.submitCommand(request.wrapCommand(new ImportCommands.CommitImport(importId, chunkCount)));
+            var commit = new ImportCommands.CommitImport(importId, chunkCount);
+            if (catalogClient.getCatalog().requireImport(importId).options().replaceBy() == null) {
+                catalogClient.submitCommand(request.wrapCommand(commit));
+            } else {
+                runRecordingRefusal(request, () -> {
+                    replacements.commitImport(request, commit);
+                    return true;
+                });
+            }
         } catch (ApiException error) {
             if (lostFileCount == 0 || error.getCode() != ErrorCode.CONFLICT) {
                 throw error;
@@ -164,9 +178,10 @@ public final class ImportService {
                             + " sent again: " + error.getMessage(),
                     error);
         }
+        Long deletedRowCount = replacements.awaitReplacement(importId).orElse(null);
         return describeDataset(importId)
-                .withMatchedFiles(
-                        catalogClient.getCatalog().requireImport(importId).matchedFiles());
+                .withCommitResult(
+                        catalogClient.getCatalog().requireImport(importId).matchedFiles(), deletedRowCount);
     }
 
     /** Runs {@code action}, which can refuse {@code request} without a command, and records such a refusal. */
@@ -251,11 +266,15 @@ public final class ImportService {
             Arguments.checkPresent("the type of each of attribute_columns", column.type());
         }
         request.getSchema().checkNames();
+        if (request.replaceBy() != null) {
+            ReplacingImports.resolveColumn(request.replaceBy(), request.getSchema());
+        }
         return new Import.Options(
-                request.expectedRowCount(),
-                !Boolean.FALSE.equals(request.resumable()),
-                request.getSchema(),
-                WORKER_READER_VERSION);
+                        request.expectedRowCount(),
+                        !Boolean.FALSE.equals(request.resumable()),
+                        request.getSchema(),
+                        WORKER_READER_VERSION)
+                .withReplaceBy(request.replaceBy());
     }
 
     private static Import.SourceFiles validateFiles(ImportRequest request) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.ingest;
 
 import org.gngtree.cluster.column.ColumnFileStore;
+import org.gngtree.cluster.deletion.ReplacingImports;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
@@ -20,9 +21,10 @@ public record IngestServices(
             BlobStore store,
             BlobReplicator replicator,
             ColumnFileStore columnStore,
-            AllowedSources sources) {
+            AllowedSources sources,
+            ReplacingImports replacements) {
         ImportChecker checker = new ImportChecker(node, store);
-        ImportService imports = new ImportService(node, checker);
+        ImportService imports = new ImportService(node, checker, replacements);
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
         SourceReader sourceReader = new SourceReader(node, sources);
         return new IngestServices(

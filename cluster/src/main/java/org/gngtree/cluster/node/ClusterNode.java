@@ -16,6 +16,8 @@ import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.deletion.DeletionService;
+import org.gngtree.cluster.deletion.EditCommitter;
+import org.gngtree.cluster.deletion.ReplacingImports;
 import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.erasure.ChunkRewriter;
@@ -165,9 +167,17 @@ public final class ClusterNode {
         adoption = new ClusterAdoption(node, log);
         queryCounters = new QueryCounters(self.name());
         QueryService queries = new QueryService(node, catalogReader, manifests, rows.getInputRows());
+        EditCommitter editCommitter = new EditCommitter(node, store, replicator, edits);
         api = CompositeApi.combineImplementations(
                 new NodeImportApi(
-                        node, IngestServices.create(node, store, replicator, columnStore, runtime.importSources())),
+                        node,
+                        IngestServices.create(
+                                node,
+                                store,
+                                replicator,
+                                columnStore,
+                                runtime.importSources(),
+                                new ReplacingImports(node, transfer, editCommitter))),
                 new NodeQueryApi(queries),
                 new CandidateService(node, queries),
                 new NodeDatasetApi(
@@ -175,8 +185,7 @@ public final class ClusterNode {
                         new VersionVerifier(node, store, edits, manifests, rows.getInputRows()),
                         versionLoader,
                         new TreeBrowser(node, catalogReader, manifests, shards)),
-                new NodeDeletionApi(
-                        node, new DeletionService(node, store, replicator, edits, orphanService), erasure.monitor()),
+                new NodeDeletionApi(node, new DeletionService(node, editCommitter, orphanService), erasure.monitor()),
                 new NodeUpgradeApi(node),
                 new NodeBuildApi(node, readLease, profiler),
                 new NodeScheduleApi(node),

@@ -95,6 +95,20 @@ public final class LostEdits {
         }
     }
 
+    /** Throws if a worker has reported an edit file of {@code dataset} that is newer than all of {@code names} and than the last decision. */
+    public void checkComplete(String dataset, List<String> names) {
+        long knownOwnerId = names.stream()
+                .mapToLong(BlobNames::getOwnerId)
+                .max()
+                .orElse(catalog.requireDataset(dataset).input().edits().recoveredOwnerId());
+        if (lastOwnersByKey.getOrDefault(catalog.computeDatasetKey(dataset), 0L) > knownOwnerId) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "no running worker has the edit file of the last lost deletion of dataset '" + dataset
+                            + "'; start or remove the stopped workers");
+        }
+    }
+
     private boolean hasReport(String worker) {
         OrphanReport report = catalog.orphanReports().get(worker);
         return report != null

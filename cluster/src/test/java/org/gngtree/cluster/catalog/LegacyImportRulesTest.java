@@ -148,7 +148,13 @@ class LegacyImportRulesTest {
         Import.SourceFiles files =
                 new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", fingerprint)), allowsDuplicates, null, null);
         long importId = fixture.applyCommand(new ImportCommands.BeginImport(
-                fixture.createKey(), "", "d", 4, 100, files, new Import.Options(10, true, schema, null, null, null)));
+                fixture.createKey(),
+                "",
+                "d",
+                4,
+                100,
+                files,
+                new Import.Options(10, true, schema, null, null, null, null)));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
         return importId;
     }

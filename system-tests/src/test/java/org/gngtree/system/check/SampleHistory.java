@@ -393,6 +393,7 @@ final class SampleHistory {
                 List.of(),
                 0,
                 null,
+                null,
                 null);
     }
 
