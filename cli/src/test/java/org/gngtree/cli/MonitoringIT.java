@@ -130,10 +130,13 @@ class MonitoringIT {
                             .get("vectors"))
                     .hasToString("[[1.5],[2.0]]");
             for (String groupBy : List.of("\"label\"", "[\"label\"]")) {
-String print = "{\"vectors\": [[1]], \"k\": 11, \"include_matches\": true, \"group_by\": " + groupBy + "}";
-assertThat(api.callOperation("findCandidates", print, 200, "tiny").get("candidates")).hasSize(2);
-}
-api.callOperation("getRow", "", 200, "tiny", 10);
+                String print =
+                        "{\"vectors\": [[1]], \"k\": 11, \"include_matches\": true, \"group_by\": " + groupBy + "}";
+                assertThat(api.callOperation("findCandidates", print, 200, "tiny")
+                                .get("candidates"))
+                        .hasSize(2);
+            }
+            api.callOperation("getRow", "", 200, "tiny", 10);
             api.callOperation("runScan", query, 200, "tiny");
             api.callOperation("runScanBatch", "{\"queries\": [" + query + "]}", 200, "tiny");
             api.callOperation("setSchedule", "{\"cron\": \"0 2 29 2 *\"}", 200, "tiny");

@@ -25,6 +25,8 @@ import org.gngtree.core.data.Buffers;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ranks the groups of eight rows, where row {@code id} is the vector {@code [id]}, so that each vote is evident. */
 class CandidatesTest {
@@ -39,7 +41,7 @@ class CandidatesTest {
     private static final float[][] ALL_ROWS =
             IntStream.range(0, 8).mapToObj(id -> new float[] {id}).toArray(float[][]::new);
 
-    private final QueryScenario scenario = new QueryScenario(3);
+    private QueryScenario scenario = new QueryScenario(3);
 
     @Test
     void ranksByScoreAndThenByValue() {
@@ -103,9 +105,11 @@ class CandidatesTest {
         });
     }
 
-    /** Other nodes count most batches, so their values and the filter pass through messages. */
-    @Test
-    void votesOfOtherNodesAddUpAlsoWhileOneIsPaused() {
+    /** Other nodes count most batches, so their values and the filter pass through messages. 65 workers use relays. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 65})
+    void votesOfOtherNodesAddUpAlsoWhileOneIsPaused(int workerCount) {
+        scenario = new QueryScenario(workerCount);
         float[][] vectors = new float[1600][];
         Arrays.setAll(vectors, index -> ALL_ROWS[index % ALL_ROWS.length]);
         CandidatesRequest.Builder request = groupBy("case")
@@ -129,7 +133,7 @@ class CandidatesTest {
             CandidateList delegated =
                     scenario.client.callNode(receiver, api -> api.findCandidates(DATASET, request.build()));
             assertThat(delegated.candidates()).isEqualTo(expected);
-            assertThat(calledMethods).contains("candidates.count").doesNotContain("query.search");
+            assertThat(calledMethods).contains("candidates.count").doesNotContain("query.search", "query.relay");
 
             scenario.cluster.getNode("worker-1").getMachine().getProcess().pauseProcess();
             assertThat(findCandidates(request.setTimeoutSeconds(20.0))).isEqualTo(expected);

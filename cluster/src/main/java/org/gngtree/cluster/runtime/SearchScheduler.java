@@ -73,6 +73,7 @@ public final class SearchScheduler {
         private volatile boolean isAdmittedAsExpensive;
         private volatile long progressEndNanoTime;
         private volatile boolean isCancelled;
+        private volatile boolean isKnownExpensive;
 
         private Job(Duration maxBacklog, boolean isAdmittedAsExpensive) {
             this.maxBacklog = maxBacklog;
@@ -87,6 +88,11 @@ public final class SearchScheduler {
             expectProgressWithin(STEP_TIMEOUT);
             selectQueue().addRun(run);
             return run.completion;
+        }
+
+        /** Skips the cheap class, in which each of the job's threads would otherwise delay small searches by a slice. */
+        public void markExpensive() {
+            isKnownExpensive = true;
         }
 
         /** Lets the job count as progressing for {@code timeout}, while it waits for something other than a thread. */
@@ -111,7 +117,7 @@ public final class SearchScheduler {
         }
 
         private RunQueue selectQueue() {
-            return cpuNanos.get() >= SLICE.toNanos() ? expensiveQueue : cheapQueue;
+            return isKnownExpensive || cpuNanos.get() >= SLICE.toNanos() ? expensiveQueue : cheapQueue;
         }
 
         private void checkReadmission() {

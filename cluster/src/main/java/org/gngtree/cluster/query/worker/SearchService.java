@@ -2,6 +2,7 @@ package org.gngtree.cluster.query.worker;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import org.gngtree.cluster.edit.DeletionMasks;
@@ -37,6 +38,9 @@ public final class SearchService {
     /** So many of the largest batches can run at the same time. */
     private static final int MIN_CONCURRENT_WAVE_COUNT = 4;
 
+    /** So many searches cannot end within one slice, and a latent of 40 probes has fewer. */
+    private static final int LARGE_BATCH_QUERY_COUNT = 64;
+
     private final NodeContext node;
     private final ReplyAdmission admission;
     private final BlobStore store;
@@ -45,6 +49,9 @@ public final class SearchService {
     private final WorkerSearch.Services services;
 
     private final RunningRequests runningRequests = new RunningRequests();
+
+    /** The running large batches divide the threads, because a scan decodes its codes once for all its queries. */
+    private final AtomicInteger largeBatchCount = new AtomicInteger();
 
     public SearchService(
             NodeContext node,
@@ -94,12 +101,17 @@ public final class SearchService {
                 .admitJob(
                         ReplyAdmission.getMaxBacklog(purpose),
                         !isInteractive || request.shardQueries().size() > 1);
+        boolean isLargeBatch = request.shardQueries().size() >= LARGE_BATCH_QUERY_COUNT;
+        if (isLargeBatch) {
+            job.markExpensive();
+        }
+        int sharingBatchCount = isLargeBatch ? largeBatchCount.get() + 1 : 1;
         Optional<ShardRouter> router = manifests.findRouter(request.getBuild());
         SearchWaves waves = SearchWaves.planWaves(
                 request.shardQueries(),
                 new SearchWaves.Limits(
                         isInteractive ? SearchMethods.getHitLimit(request) : Integer.MAX_VALUE,
-                        node.scheduler().getCoreCount() + EXTRA_SCAN_COUNT,
+                        Math.ceilDiv(node.scheduler().getCoreCount() + EXTRA_SCAN_COUNT, sharingBatchCount),
                         node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT,
                         shards -> router.isPresent() ? router.get().countRows(shards) : Long.MAX_VALUE));
         // The pages and quotas of a large search need its exact hits.
@@ -107,10 +119,15 @@ public final class SearchService {
                 request.shardQueries(), method.equals(SearchMethods.SEARCH) ? DeferredRowCollector.MAX_ROW_COUNT : 0);
         WorkerSearch.Options options = new WorkerSearch.Options(
                 purpose, startNanoTime + request.timeoutNanos(), hitLimit, waves, deferredRows, router.orElse(null));
+        int countedBatches = isLargeBatch ? 1 : 0;
+        largeBatchCount.addAndGet(countedBatches);
         Runnable removeCall = runningRequests.addCall(request.requestId(), job::isProgressing, job::cancelSteps);
         return admission
                 .startReply(purpose, waves.cost(), new WorkerSearch(services, request, options, job)::startSearch)
-                .whenComplete((_, _) -> removeCall.run())
+                .whenComplete((_, _) -> {
+                    removeCall.run();
+                    largeBatchCount.addAndGet(-countedBatches);
+                })
                 .thenApply(results -> new SearchReply(
                         results,
                         deferredRows.listRows(results),
