@@ -489,7 +489,10 @@ class FailedDiskTest {
                         Object result = method.invoke(target, arguments);
                         if (method.getReturnType() == ByteSource.class) {
                             return injectFailures(
-                                    nodeName, (String) arguments[0], ByteSource.class, (ByteSource) result);
+                                    nodeName,
+                                    method.getName().equals("mapContents") ? fileName : (String) arguments[0],
+                                    ByteSource.class,
+                                    (ByteSource) result);
                         }
                         return method.getReturnType() == Disk.WritableFile.class
                                 ? injectFailures(
