@@ -71,7 +71,7 @@ class PassBalancingTest {
             @Override
             public void observeMessage(
                     SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                if (method.equals("build.reduce.SortBySubtree")) {
+                if (method.equals("build.run.SortBySubtree")) {
                     // The earlier passes have balanced the partitions, so the sort delegates only after another change
                     // of speed.
                     scripted.cluster.getNode("worker-4").getMachine().setBackgroundSlowdown(3);

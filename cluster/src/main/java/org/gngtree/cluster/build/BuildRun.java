@@ -19,6 +19,7 @@ import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
+import org.gngtree.cluster.dispatch.TaskSpec;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
@@ -142,8 +143,15 @@ final class BuildRun {
                     shards.addShard(index, result);
                     reportShardProgress(plan);
                 });
+        List<TaskSpec> specs = missingIndexes.stream()
+                .map(index -> new TaskSpec(
+                        index,
+                        plan.getRowCount(index),
+                        layout == null ? null : layout.builders().get(index),
+                        null))
+                .toList();
         dispatcher.postponeSpeculationWhile(pass::isReplacingRowFiles);
-        dispatcher.runTasks(missingIndexes, plan::getRowCount, layout == null ? List.of() : layout.builders(), () -> {
+        dispatcher.runSpecs(specs, () -> {
             checkActive();
             pass.monitorLosses();
             shards.replaceTimedOutReplicas();

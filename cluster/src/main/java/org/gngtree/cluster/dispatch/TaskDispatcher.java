@@ -2,25 +2,19 @@ package org.gngtree.cluster.dispatch;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Member;
@@ -32,7 +26,7 @@ import org.gngtree.cluster.runtime.Mailbox;
 import org.gngtree.cluster.runtime.Scheduler;
 
 /**
- * Runs idempotent tasks that any worker can execute, with retries and speculation.
+ * Runs idempotent tasks on the workers that can execute them, with retries and speculation.
  *
  * <p>Tasks are queued from the heaviest down, each on its preferred worker, or else on the one with the least weight so far. That keeps the tail short, and is repeatable, so a second dispatch finds the results that
  * the workers remember. The tasks of an unavailable worker go to the others. A task that straggles, or whose worker counts as slow, gets a duplicate, and the first result wins.
@@ -92,9 +86,19 @@ public final class TaskDispatcher<R> {
             boolean allowsStealing,
             BiFunction<String, Integer, R> call,
             BiConsumer<Integer, R> sink) {
+        this(node, node.peers()::listTargetWorkers, allowsStealing, call, sink);
+    }
+
+    /** Creates a dispatcher for the workers from {@code workerSupplier}, instead of those that accept new files. */
+    public TaskDispatcher(
+            NodeContext node,
+            Supplier<List<String>> workerSupplier,
+            boolean allowsStealing,
+            BiFunction<String, Integer, R> call,
+            BiConsumer<Integer, R> sink) {
         this(
                 node.scheduler(),
-                () -> listSlotCounts(node),
+                () -> listSlotCounts(node, workerSupplier.get()),
                 node.peers()::isLowOnSpace,
                 node.catalogClient().getSpeeds(),
                 allowsStealing,
@@ -121,66 +125,33 @@ public final class TaskDispatcher<R> {
         this.queues = new TaskQueues(allowsStealing);
     }
 
-    /** Returns the initial worker of each task, heaviest task first. */
-    private static Map<Integer, String> assignTasks(
-            List<Integer> taskIndexes, IntToLongFunction weights, List<String> workerNames) {
-        checkWorkersExist(workerNames);
-        long[] totals = new long[workerNames.size()];
-        Queue<Integer> lightest = new PriorityQueue<>(
-                Comparator.<Integer>comparingLong(worker -> totals[worker]).thenComparingInt(worker -> worker));
-        IntStream.range(0, totals.length).forEach(lightest::add);
-        Map<Integer, String> assignment = new LinkedHashMap<>();
-        sortByWeight(taskIndexes, weights).forEach(index -> {
-            int worker = lightest.remove();
-            totals[worker] += weights.applyAsLong(index);
-            lightest.add(worker);
-            assignment.put(index, workerNames.get(worker));
-        });
-        return assignment;
-    }
-
-    private static List<Integer> sortByWeight(List<Integer> taskIndexes, IntToLongFunction weights) {
-        return taskIndexes.stream()
-                .sorted(Comparator.comparingLong(weights::applyAsLong).reversed())
-                .toList();
-    }
-
     /** Duplicates only the tasks of slow workers while {@code condition} holds. Returns this dispatcher. */
     public TaskDispatcher<R> postponeSpeculationWhile(BooleanSupplier condition) {
         isSpeculationPostponed = condition;
         return this;
     }
 
-    /** Runs tasks of equal weight. */
+    /** Runs tasks of equal weight on any worker. */
     public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
-        runTasks(taskIndexes, index -> 1, List.of(), checkActive);
+        runSpecs(
+                taskIndexes.stream()
+                        .map(index -> new TaskSpec(index, 1, null, null))
+                        .toList(),
+                checkActive);
     }
 
     /**
-     * Runs the tasks, and throws if one fails repeatedly, no worker is available or {@code checkActive} throws.
-     *
-     * @param preferredWorkers by task index, the worker that has most of the task's input; empty if there are none
+     * Runs the tasks, and throws if one fails repeatedly or {@code checkActive} throws. It also throws if no worker is available, or if a task
+     * that only some workers can run has none left that is available and timely.
      */
-    public void runTasks(
-            List<Integer> taskIndexes, IntToLongFunction weights, List<String> preferredWorkers, Runnable checkActive) {
-        if (taskIndexes.isEmpty()) {
+    public void runSpecs(List<TaskSpec> specs, Runnable checkActive) {
+        if (specs.isEmpty()) {
             return;
         }
         refreshWorkers();
-        Set<String> availableWorkers = Set.copyOf(queues.getAvailableWorkers());
-        Map<Boolean, List<Integer>> indexesByIsPlaced = taskIndexes.stream()
-                .collect(Collectors.partitioningBy(index ->
-                        !preferredWorkers.isEmpty() && availableWorkers.contains(preferredWorkers.get(index))));
-        SequencedMap<Task, String> assignment = new LinkedHashMap<>();
-        sortByWeight(indexesByIsPlaced.getOrDefault(true, List.of()), weights)
-                .forEach(index ->
-                        assignment.put(new Task(index, weights.applyAsLong(index), true), preferredWorkers.get(index)));
-        assignTasks(indexesByIsPlaced.getOrDefault(false, List.of()), weights, queues.getAvailableWorkers())
-                .forEach((index, name) -> assignment.put(new Task(index, weights.applyAsLong(index), false), name));
-        queues.addTasks(assignment);
-        meanTaskWeight =
-                taskIndexes.stream().mapToLong(weights::applyAsLong).average().orElseThrow();
-        unfinishedCount = taskIndexes.size();
+        queues.addTasks(specs.stream().map(Task::new).toList());
+        meanTaskWeight = specs.stream().mapToLong(TaskSpec::weight).average().orElseThrow();
+        unfinishedCount = specs.size();
         fillAllSlots();
         mailbox.runUntil(() -> unfinishedCount == 0, TICK_INTERVAL, () -> {
             checkActive.run();
@@ -190,10 +161,10 @@ public final class TaskDispatcher<R> {
         });
     }
 
-    private static SequencedMap<String, Integer> listSlotCounts(NodeContext node) {
+    private static SequencedMap<String, Integer> listSlotCounts(NodeContext node, List<String> workers) {
         Map<String, Member> members = node.getCatalog().members();
         SequencedMap<String, Integer> slotCounts = new LinkedHashMap<>();
-        for (String name : node.peers().listTargetWorkers()) {
+        for (String name : workers) {
             Member member = members.get(name);
             if (member != null) {
                 slotCounts.put(name, member.taskSlotCount());
@@ -202,15 +173,20 @@ public final class TaskDispatcher<R> {
         return slotCounts;
     }
 
-    private static void checkWorkersExist(Collection<String> workerNames) {
-        if (workerNames.isEmpty()) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
-        }
-    }
-
     private void refreshWorkers() {
         queues.updateWorkers(slotCountSupplier.get());
-        checkWorkersExist(queues.getAvailableWorkers());
+        if (queues.getAvailableWorkers().isEmpty()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
+        }
+        queues.findUnrunnableTask().ifPresent(task -> {
+            throw createStallError(task);
+        });
+    }
+
+    private static ApiException createStallError(Task task) {
+        return new ApiException(
+                ErrorCode.UNAVAILABLE,
+                "none of " + task.spec.allowedWorkers() + " runs task " + task.spec.index() + " in time");
     }
 
     /** Fills one slot per worker and pass, so that no worker takes a task that an idle one could start. */
@@ -251,8 +227,10 @@ public final class TaskDispatcher<R> {
     }
 
     private void speculateOnStragglers() {
-        long delayNanos = SPECULATION.getDelayNanos(
-                        finishedNanos, Math.min(queues.getWorkers().size(), unfinishedCount))
+        int siblingCount = Math.min(queues.getWorkers().size(), unfinishedCount);
+        long reportDelayNanos = HedgePolicy.OVERDUE.getDelayNanos(finishedNanos, siblingCount);
+        long stallNanos = HedgePolicy.BUILD.getDelayNanos(finishedNanos, siblingCount);
+        long delayNanos = SPECULATION.getDelayNanos(finishedNanos, siblingCount)
                 * (queues.isEmpty() ? 1 : EARLY_SPECULATION_FACTOR);
         long duplicateBudget = getDuplicatedTaskLimit()
                 - runningTasks.stream()
@@ -260,19 +238,25 @@ public final class TaskDispatcher<R> {
                         .count();
         for (Task task : List.copyOf(runningTasks)) {
             boolean isDuplicated = task.runningAttemptCount > 1;
+            double elapsedNanos = (scheduler.getNanoTime() - task.lastStartNanoTime) / getRelativeSize(task);
             // If two attempts are late, they probably wait for the same source.
-            boolean isOverdue = scheduler.getNanoTime() - task.lastStartNanoTime
-                    > delayNanos * getRelativeSize(task) * Math.max(1, task.runningAttemptCount);
+            boolean isOverdue = elapsedNanos > (double) delayNanos * Math.max(1, task.runningAttemptCount);
             boolean isAllowed =
                     isDuplicated ? task.runningAttemptCount < MAX_CONCURRENT_ATTEMPT_COUNT : duplicateBudget > 0;
             String lastWorker = task.triedWorkers.getLast();
-            if (isOverdue) {
+            if (isOverdue || elapsedNanos > reportDelayNanos) {
                 stragglers.reportOverdueCall(lastWorker);
             }
-            if (((isOverdue && isAllowed && !isSpeculationPostponed.getAsBoolean()) || stragglers.isSlow(lastWorker))
-                    && tryStartDuplicate(task)
-                    && !isDuplicated) {
-                duplicateBudget--;
+            boolean isStalled = task.spec.allowedWorkers() != null && elapsedNanos > stallNanos;
+            boolean isLate = isStalled || (isOverdue && !isSpeculationPostponed.getAsBoolean());
+            boolean isSlow = stragglers.isSlow(lastWorker);
+            if ((isSlow || (isLate && isAllowed)) && tryStartDuplicate(task)) {
+                duplicateBudget -= isDuplicated ? 0 : 1;
+            } else if (isStalled
+                    || (isSlow
+                            && task.spec.allowedWorkers() != null
+                            && task.hasExhausted(queues.getAvailableWorkers()))) {
+                throw createStallError(task);
             }
         }
     }
@@ -286,7 +270,9 @@ public final class TaskDispatcher<R> {
 
     private boolean tryStartDuplicate(Task task) {
         Optional<WorkerState> target = queues.getWorkers().stream()
-                .filter(worker -> hasFreeSlot(worker) && !task.triedWorkers.contains(worker.name))
+                .filter(worker -> hasFreeSlot(worker)
+                        && task.spec.isAllowedOn(worker.name)
+                        && !task.triedWorkers.contains(worker.name))
                 .min(Comparator.<WorkerState>comparingInt(worker -> worker.runningAttemptCount)
                         .thenComparingLong(worker -> worker.startedWeight));
         target.ifPresent(worker -> startAttempt(worker, task));
@@ -308,7 +294,7 @@ public final class TaskDispatcher<R> {
         task.triedWorkers.add(worker.name);
         runningTasks.add(task);
         mailbox.startCall(
-                () -> call.apply(worker.name, task.index),
+                () -> call.apply(worker.name, task.spec.index()),
                 result -> handleSuccess(worker, task, result, scheduler.getNanoTime() - startNanoTime),
                 error -> handleFailure(worker, task, error));
     }
@@ -323,7 +309,7 @@ public final class TaskDispatcher<R> {
                 // A worker that lost against a duplicate would delay its queued tasks as well.
                 queues.orphanQueue(firstWorker);
             }
-            sink.accept(task.index, result);
+            sink.accept(task.spec.index(), result);
         }
         fillSlot(worker);
     }
@@ -340,7 +326,7 @@ public final class TaskDispatcher<R> {
             // Further attempts on the same few workers would only delay the report of the cause.
             if (task.failureCount
                             >= Math.min(MAX_FAILURE_COUNT, queues.getWorkers().size())
-                    || task.triedWorkers.containsAll(queues.getAvailableWorkers())) {
+                    || task.hasExhausted(queues.getAvailableWorkers())) {
                 throw error;
             }
             queues.requeueTask(task);

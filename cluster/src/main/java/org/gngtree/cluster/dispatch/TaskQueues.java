@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,7 @@ final class TaskQueues {
     private List<String> availableWorkers = List.of();
     private long maxWorkerWeight;
     private int queuedCount;
+    private boolean hasUnrestrictedTasks;
 
     TaskQueues(boolean allowsStealing) {
         this.allowsStealing = allowsStealing;
@@ -45,13 +47,47 @@ final class TaskQueues {
         }
     }
 
-    /** Queues each task, in order, on its worker. Call it once. */
-    void addTasks(SequencedMap<Task, String> assignment) {
-        assignment.forEach((task, name) -> getWorker(name).queue.add(task));
-        long totalWeight =
-                assignment.keySet().stream().mapToLong(task -> task.weight).sum();
+    /** Queues the tasks from the heaviest down, each on its preferred worker, or else on the allowed one with the least weight so far. Call it once. */
+    void addTasks(List<Task> tasks) {
+        Map<String, Long> weights = new LinkedHashMap<>();
+        availableWorkers.forEach(name -> weights.put(name, 0L));
+        List<Task> sorted = tasks.stream()
+                .sorted(Comparator.<Task>comparingLong(task -> task.weight).reversed())
+                .toList();
+        for (Task task : sorted) {
+            String preferred = task.spec.preferredWorker();
+            Optional<String> worker = weights.containsKey(preferred)
+                    ? Optional.ofNullable(preferred)
+                    : weights.entrySet().stream()
+                            .filter(entry -> task.spec.isAllowedOn(entry.getKey()))
+                            .min(Map.Entry.comparingByValue())
+                            .map(Map.Entry::getKey);
+            worker.ifPresent(name -> weights.merge(name, task.weight, Long::sum));
+            worker.map(name -> getWorker(name).queue).orElse(orphanedTasks).add(task);
+            addVictims(task, worker.orElse(null));
+        }
+        long totalWeight = tasks.stream().mapToLong(task -> task.weight).sum();
         maxWorkerWeight = (long) Math.ceil(MAX_WEIGHT_RATIO * totalWeight / availableWorkers.size());
-        queuedCount = assignment.size();
+        queuedCount = tasks.size();
+    }
+
+    /** Records whose queues a worker must search for tasks that only some workers can run. */
+    private void addVictims(Task task, @Nullable String owner) {
+        List<String> allowedWorkers = task.spec.allowedWorkers();
+        if (allowedWorkers == null) {
+            hasUnrestrictedTasks = true;
+        } else if (owner != null) {
+            allowedWorkers.stream()
+                    .filter(workers::containsKey)
+                    .forEach(name -> getWorker(name).victims.add(getWorker(owner)));
+        }
+    }
+
+    /** Returns a task that waits although no available worker can run it. */
+    Optional<Task> findUnrunnableTask() {
+        return orphanedTasks.stream()
+                .filter(task -> availableWorkers.stream().noneMatch(task.spec::isAllowedOn))
+                .findFirst();
     }
 
     /** Returns every worker that has been available, in name order. */
@@ -97,10 +133,11 @@ final class TaskQueues {
     private @Nullable Task pollOrphan(WorkerState worker) {
         for (Iterator<Task> iterator = orphanedTasks.iterator(); iterator.hasNext(); ) {
             Task task = iterator.next();
-            boolean isUntried =
-                    !task.triedWorkers.contains(worker.name) || task.triedWorkers.containsAll(availableWorkers);
+            boolean isUntried = !task.triedWorkers.contains(worker.name) || task.hasExhausted(availableWorkers);
             // The limit does not apply once only orphans are left, so that a task always finds a worker.
-            if (isUntried && (isWithinLimit(worker, task) || queuedCount == orphanedTasks.size())) {
+            if (isUntried
+                    && task.spec.isAllowedOn(worker.name)
+                    && (isWithinLimit(worker, task) || queuedCount == orphanedTasks.size())) {
                 iterator.remove();
                 return task;
             }
@@ -109,18 +146,26 @@ final class TaskQueues {
     }
 
     /**
-     * Takes the heaviest task within the limit from the longest queue, so that a slow worker ends with its lightest tasks. The input of a placed
-     * task would have to cross the network, so only a worker that can start it at once takes it.
+     * Takes the heaviest task within the limit from the longest queue, so that a slow worker ends with its lightest tasks. A task gains from its
+     * preferred worker, so only a worker that can start it at once takes it.
      */
     private @Nullable Task stealTask(WorkerState worker) {
-        Deque<Task> longest =
-                Collections.max(workers.values(), Comparator.comparingInt(other -> other.queue.size())).queue;
-        Optional<Task> task = longest.stream()
-                .filter(candidate -> isWithinLimit(worker, candidate)
-                        && (!candidate.isPlaced || worker.runningAttemptCount < worker.slotCount))
-                .findFirst();
-        task.ifPresent(longest::remove);
-        return task.orElse(null);
+        Comparator<WorkerState> byLength = Comparator.comparingInt(other -> other.queue.size());
+        List<WorkerState> victims = hasUnrestrictedTasks
+                ? List.of(Collections.max(workers.values(), byLength))
+                : worker.victims.stream().sorted(byLength.reversed()).toList();
+        boolean canStart = worker.runningAttemptCount < worker.slotCount;
+        for (WorkerState victim : victims) {
+            for (Task task : victim.queue) {
+                if (task.spec.isAllowedOn(worker.name)
+                        && isWithinLimit(worker, task)
+                        && (canStart || task.spec.preferredWorker() == null)) {
+                    victim.queue.remove(task);
+                    return task;
+                }
+            }
+        }
+        return null;
     }
 
     private boolean isWithinLimit(WorkerState worker, Task task) {

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.runtime;
 
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,11 @@ public final class Memoizer<K, V> {
         return future != null && future.isDone() && !future.isCompletedExceptionally()
                 ? Optional.of(future.join())
                 : Optional.empty();
+    }
+
+    /** Returns the running and the finished computations. The caller must not complete them. */
+    public Map<K, CompletableFuture<V>> listFutures() {
+        return new LinkedHashMap<>(futures);
     }
 
     public void removeKeys(Predicate<K> predicate) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -20,6 +21,8 @@ import org.gngtree.cluster.system.SystemScheduler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers have two slots each. A task's result is the name of the worker that ran it. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -79,8 +82,49 @@ class TaskDispatcherTest {
         assertThat(duplicatedIndexes).hasSizeBetween(1, 10);
     }
 
-    /** Returns the result of each task, after checking that none was delivered twice. */
+    /** Worker 0 owns all tasks and stalls. Worker 1 may run them, and worker 2 only its own. */
+    @Test
+    void stealsAndDuplicatesOnlyOnAllowedWorkers() {
+        List<TaskSpec> specs = IntStream.range(0, 12)
+                .mapToObj(index -> index < 10
+                        ? new TaskSpec(index, 1, "worker-0", List.of("worker-0", "worker-1"))
+                        : new TaskSpec(index, 1, "worker-2", List.of("worker-2")))
+                .toList();
+
+        Map<Integer, String> results = runTasks(3, specs, (worker, _) -> stallOn("worker-0", worker));
+
+        assertThat(results)
+                .hasSize(12)
+                .allSatisfy((index, worker) -> assertThat(worker).isEqualTo(index < 10 ? "worker-1" : "worker-2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"worker-1", "worker-9"})
+    void throwsWhenTheOnlyAllowedWorkerStallsOrIsUnavailable(String holder) {
+        List<TaskSpec> specs = List.of(
+                new TaskSpec(0, 1, "worker-0", List.of("worker-0")), new TaskSpec(1, 1, holder, List.of(holder)));
+
+        assertThatThrownBy(() -> runTasks(2, specs, (worker, _) -> stallOn(holder, worker)))
+                .hasMessage("none of [" + holder + "] runs task 1 in time");
+    }
+
+    private void stallOn(String stalledWorker, String worker) {
+        if (worker.equals(stalledWorker)) {
+            stallEnd.join();
+        }
+    }
+
     private Map<Integer, String> runTasks(int workerCount, int taskCount, BiConsumer<String, Integer> behavior) {
+        return runTasks(
+                workerCount,
+                IntStream.range(0, taskCount)
+                        .mapToObj(index -> new TaskSpec(index, 1, null, null))
+                        .toList(),
+                behavior);
+    }
+
+    /** Returns the result of each task, after checking that none was delivered twice. */
+    private Map<Integer, String> runTasks(int workerCount, List<TaskSpec> specs, BiConsumer<String, Integer> behavior) {
         SequencedMap<String, Integer> slotCounts = new TreeMap<>();
         IntStream.range(0, workerCount).forEach(index -> slotCounts.put("worker-" + index, 2));
         Map<Integer, String> results = new TreeMap<>();
@@ -96,7 +140,7 @@ class TaskDispatcherTest {
                         },
                         (index, worker) ->
                                 assertThat(results.put(index, worker)).isNull())
-                .runTasks(IntStream.range(0, taskCount).boxed().toList(), () -> {});
+                .runSpecs(specs, () -> {});
         return results;
     }
 }

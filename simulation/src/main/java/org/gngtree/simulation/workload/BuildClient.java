@@ -95,7 +95,7 @@ public final class BuildClient {
     }
 
     /** Requests a cancellation, which is refused if the build has published its version. */
-    void cancelBuild(long buildId) {
+    public void cancelBuild(long buildId) {
         Map<Long, BuildStatus> earlierStatuses = history.captureStatuses();
         history.recordCancelRequest(buildId);
         client.tryWithRetries("cancel build " + buildId, ErrorCode.CONFLICT, api -> api.cancelBuild(buildId))

@@ -17,11 +17,13 @@ final class RowBlockPool {
         this.dimension = dimension;
     }
 
-    /** Returns an empty block with a capacity of {@code rowCount} rows or more. A sort slot has room for any of them. */
+    /** Returns an empty block with a capacity of {@code rowCount} rows, or up to half more. */
     RowBlock acquireBlock(int rowCount) {
         for (WeakReference<RowBlock> reference; (reference = freeBlocks.pollFirst()) != null; ) {
             RowBlock block = reference.get();
-            if (block != null && block.getIds().length >= rowCount) {
+            if (block != null
+                    && block.getIds().length >= rowCount
+                    && block.getIds().length <= rowCount + rowCount / 2) {
                 block.clear();
                 return block;
             }

@@ -9,7 +9,6 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
-import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.MemoryBudget;
@@ -54,18 +53,18 @@ final class RunWriter implements AutoCloseable {
         heapReservation = node.memory().openReservation(MemoryPool.BUILD_CACHE);
     }
 
-    /** Reads each of {@code partitions} once, as soon as a sort slot is free. */
+    /** Reads each of {@code partitions} once, as soon as there is memory for their rows. */
     StoredRun writeRun(BuildJob job, List<Integer> partitions) {
         int rowCount = Math.toIntExact(workspace.getSources(job).countMaxRows(partitions));
-        long slotBytes =
+        long sortBytes =
                 BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension())
                         + workspace.getInput().columns().estimateMemoryBytes(rowCount);
-        return TaskSlots.runInSlot(node, MemoryPool.SORTS, slotBytes, () -> {
+        try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, sortBytes)) {
             RowBlock buffer = blockPool.acquireBlock(rowCount);
             StoredRun run = sortPartitions(job, partitions, buffer);
             blockPool.releaseBlock(buffer);
             return run;
-        });
+        }
     }
 
     private StoredRun sortPartitions(BuildJob job, List<Integer> partitions, RowBlock buffer) {

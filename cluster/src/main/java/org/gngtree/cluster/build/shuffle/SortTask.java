@@ -14,7 +14,6 @@ import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.PartitionTask;
 import org.gngtree.cluster.build.workspace.SharedValues;
 import org.gngtree.cluster.build.workspace.Workspace;
-import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -53,11 +52,6 @@ final class SortTask implements PartitionTask<Integer, RowAssignment> {
     @Override
     public Codec<RowAssignment> getResultCodec() {
         return RowAssignment.CODEC;
-    }
-
-    @Override
-    public boolean allowsDelegation() {
-        return true;
     }
 
     @Override
@@ -126,11 +120,6 @@ final class SortTask implements PartitionTask<Integer, RowAssignment> {
                 .limit(MAX_REPORTED_NODE_COUNT)
                 .forEach(treeNodeId -> counts.put(treeNodeId, statistics.getRowCount(treeNodeId)));
         return counts;
-    }
-
-    @Override
-    public long getMaxBatchBytes(ClusterSettings settings) {
-        return settings.maxSubtreeBytes();
     }
 
     @Override

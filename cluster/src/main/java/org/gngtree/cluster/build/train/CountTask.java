@@ -37,11 +37,6 @@ record CountTask(SourceFiles files) implements PartitionTask<Integer, NodeStatis
     }
 
     @Override
-    public boolean allowsDelegation() {
-        return true;
-    }
-
-    @Override
     public void fetchValues(SharedValues values, BuildJob job, Integer levelCount) {
         values.getLevels(job, levelCount);
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which worker holds the state of each partition, and will send its rows: the preferred replica, unless another one has taken the
- * partition over in a {@link BalancedPass}. The leader collects these moves and names the current set in each {@link BuildJob}. Any
+ * partition over in a {@link PassDispatcher}. The leader names the current set of these moves in each {@link BuildJob}. Any
  * replica can recompute the state, so a lost or outdated set costs time only. Thread-safe.
  */
 public final class PartitionOwners {

@@ -2,7 +2,6 @@ package org.gngtree.cluster.build.workspace;
 
 import java.util.List;
 import java.util.function.Function;
-import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 
@@ -27,14 +26,6 @@ public interface PartitionTask<A, R> {
 
     /** Returns the function that computes the merged result of a batch of partitions. */
     Function<List<Integer>, R> prepareTask(Workspace workspace, BuildJob job, A arguments);
-
-    /** Returns the size of rows up to which small partitions form one batch, because a result can cost more than the rows of one. */
-    default long getMaxBatchBytes(ClusterSettings settings) {
-        return settings.transferBytes();
-    }
-
-    /** Returns whether the task takes long enough to be worth moving a partition to another replica. */
-    boolean allowsDelegation();
 
     R mergeResults(R first, R second);
 }

@@ -1,158 +1,105 @@
 package org.gngtree.cluster.build.workspace;
 
-import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Tasks;
 
-/**
- * A worker's side of a {@link ReduceTree}. It runs a {@link BalancedPass} over the worker's partitions, then offers help to the workers with
- * which it shares chunks, and computes the batches that they delegate.
- */
+/** A worker's side of a pass: it computes the batches of a {@link PassDispatcher}, and keeps their results for the {@link ReduceTree}. */
 final class PassRunner<A, R> {
-    /** The owner of a partition also stores and sends its rows, so a helper stops at this multiple of an even share. */
-    private static final double MAX_SHARE_FACTOR = 1.5;
-
-    private static final int MAX_OFFER_COUNT = 8;
-
     private final NodeContext node;
     private final BuildRecorder recorder;
     private final PartitionTask<A, R> task;
-    private final RpcMethod<Offer, Boolean> offerMethod;
-    private final RpcMethod<BatchRequest, byte[]> batchMethod;
+    private final RpcMethod<BatchRequest, Boolean> ownerMethod;
+    private final RpcMethod<BatchRequest, Boolean> delegateMethod;
 
     PassRunner(NodeContext node, Workspaces workspaces, BuildRecorder recorder, PartitionTask<A, R> task) {
         this.node = node;
         this.recorder = recorder;
         this.task = task;
-        offerMethod = RpcMethod.define(
-                "build.offer." + task.getName(), task.getPurpose(), Duration.ofSeconds(30), Offer.class, Boolean.class);
-        batchMethod = RpcMethod.define(
-                "build.delegate." + task.getName(),
-                task.getPurpose(),
-                RpcMethod.LONG_TIMEOUT,
-                BatchRequest.class,
-                byte[].class);
-        workspaces.registerHandler(offerMethod, (workspace, offer) -> {
-            getPasses(workspace).running.forEach(pass -> pass.addHelper(offer.job.sender(), offer.slotCount));
+        ownerMethod = registerMethod(workspaces, "build.run.", "");
+        delegateMethod = registerMethod(workspaces, "build.delegate.", "Delegated");
+    }
+
+    private RpcMethod<BatchRequest, Boolean> registerMethod(Workspaces workspaces, String prefix, String spanPrefix) {
+        RpcMethod<BatchRequest, Boolean> method = RpcMethod.define(
+                prefix + task.getName(), task.getPurpose(), RpcMethod.LONG_TIMEOUT, BatchRequest.class, Boolean.class);
+        workspaces.registerHandler(method, (workspace, request) -> {
+            getResults(workspace)
+                    .getValue(
+                            new BatchKey(getPassName(request.arguments), request.partitions),
+                            () -> task.getResultCodec().encoder().apply(computeBatch(workspace, request, spanPrefix)));
             return true;
         });
-        workspaces.registerHandler(batchMethod, this::computeDelegatedBatch);
+        return method;
     }
 
-    /** Returns the total of {@code partitions}. This node must hold the shared values of the task. */
-    ReduceTotal<R> runPass(Workspace workspace, BuildJob job, byte[] arguments, List<Integer> partitions) {
-        BuildJob forwardedJob = job.forwardFrom(node.getName());
-        BuildInput input = workspace.getInput();
-        long rowBytes = BuildSizing.estimateEncodedBytes(1, input.dimension())
-                + input.columns().estimateMemoryBytes(1);
-        SourcePlan sources = workspace.getSources(job);
-        ReduceTotal<R> total = new ReduceTotal<>(task);
-        BalancedPass<R> pass = new BalancedPass<>(
-                node,
-                workspace,
-                sources,
-                new PartitionQueue(
-                        partitions,
-                        sources::getMaxRowCount,
-                        input.countTransferRows(node),
-                        task.getMaxBatchBytes(node.settings()) / rowBytes),
-                task.prepareTask(
-                        workspace, job, task.getArgumentCodec().decoder().apply(arguments)),
-                (helper, batch) -> task.getResultCodec()
-                        .decoder()
-                        .apply(node.peers()
-                                .callNode(helper, batchMethod, new BatchRequest(forwardedJob, arguments, batch))),
-                total);
-        Passes passes = getPasses(workspace);
-        if (task.allowsDelegation()) {
-            passes.running.add(pass);
-        }
-        try {
-            recorder.recordSpan(job.key().id(), task.getName(), () -> {
-                pass.drainQueue();
-                return true;
-            });
-        } finally {
-            passes.running.remove(pass);
-        }
-        if (task.allowsDelegation()) {
-            offerHelp(workspace, forwardedJob, partitions);
-        }
-        pass.collectDelegations();
-        return total;
+    /** Returns once {@code worker} has the result. {@code isDelegated} tells profiles that it is not the owner of {@code partitions}. */
+    void requestBatch(String worker, boolean isDelegated, BuildJob job, byte[] arguments, List<Integer> partitions) {
+        node.peers()
+                .callNode(
+                        worker,
+                        isDelegated ? delegateMethod : ownerMethod,
+                        new BatchRequest(job, arguments, partitions));
     }
 
-    private void offerHelp(Workspace workspace, BuildJob job, List<Integer> ownPartitions) {
-        SourcePlan sources = workspace.getSources(job);
-        long shareRowCount = BuildSizing.computeShare(
-                node.settings(),
-                workspace.getInput().rowCount(),
-                node.peers().listAvailableWorkers().size());
-        long spareRowCount = (long) (MAX_SHARE_FACTOR * shareRowCount) - sources.countMaxRows(ownPartitions);
-        getPasses(workspace).spareRowCount.set(spareRowCount);
-        if (spareRowCount <= 0) {
-            return;
-        }
-        Map<String, Integer> sharedCounts = new TreeMap<>();
-        for (int index : ownPartitions) {
-            if (!sources.isClustered(index)) {
-                workspace
-                        .getInput()
-                        .orderReplicas(node, sources.getChunkSliceIndex(index))
-                        .forEach(peer -> sharedCounts.merge(peer, 1, Integer::sum));
+    /** Returns the total of {@code partitions}. It uses up the results of their batches, and computes what is missing. */
+    R collectResults(Workspace workspace, BuildJob job, byte[] arguments, List<Integer> partitions) {
+        Set<Integer> missing = new LinkedHashSet<>(partitions);
+        List<Supplier<R>> results = new ArrayList<>();
+        getResults(workspace).listFutures().forEach((key, future) -> {
+            if (key.passName.equals(getPassName(arguments)) && missing.containsAll(key.partitions)) {
+                key.partitions.forEach(missing::remove);
+                results.add(() -> task.getResultCodec().decoder().apply(Tasks.joinUnwrapped(future)));
             }
+        });
+        SourcePlan sources = workspace.getSources(job);
+        long rowCount =
+                PartitionBatches.chooseRowCount(node, workspace.getInput(), sources.countMaxRows(partitions), 1);
+        for (List<Integer> batch :
+                PartitionBatches.cutBatches(List.copyOf(missing), sources::getMaxRowCount, rowCount)) {
+            results.add(() -> computeBatch(workspace, new BatchRequest(job, arguments, batch), ""));
         }
-        sharedCounts
-                .keySet()
-                .removeIf(peer -> peer.equals(node.getName()) || node.peers().isAvoided(peer));
-        Offer offer = new Offer(job, node.getTaskSlotCount());
-        sharedCounts.entrySet().stream()
-                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                .limit(MAX_OFFER_COUNT)
-                .forEach(peer -> node.scheduler()
-                        .startThread(() -> Tasks.tryAction(
-                                "Offering help", () -> node.peers().callNode(peer.getKey(), offerMethod, offer))));
+        ReduceTotal<R> total = new ReduceTotal<>(task);
+        node.tasks().mapParallel(results, node.getTaskSlotCount(), result -> {
+            total.addResult(result.get());
+            return true;
+        });
+        Set<Integer> collected = Set.copyOf(partitions);
+        getResults(workspace)
+                .removeKeys(
+                        key -> key.passName.equals(getPassName(arguments)) && collected.containsAll(key.partitions));
+        return total.getResult();
     }
 
-    private byte[] computeDelegatedBatch(Workspace workspace, BatchRequest request) {
-        long rowCount = workspace.getSources(request.job).countMaxRows(request.partitions);
-        if (getPasses(workspace).spareRowCount.getAndAdd(-rowCount) <= 0) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
-                    node.getName() + " already has " + MAX_SHARE_FACTOR + " times an even share of the rows");
-        }
+    private R computeBatch(Workspace workspace, BatchRequest request, String spanPrefix) {
         A arguments = task.getArgumentCodec().decoder().apply(request.arguments);
         task.fetchValues(workspace.getValues(), request.job, arguments);
-        R result = recorder.recordSpan(
+        return recorder.recordSpan(
                 request.getOwnerId(),
-                "Delegated" + task.getName() + " of " + request.job.sender(),
+                spanPrefix + task.getName(),
                 () -> task.prepareTask(workspace, request.job, arguments).apply(request.partitions));
-        return task.getResultCodec().encoder().apply(result);
     }
 
-    private static Passes getPasses(Workspace workspace) {
-        return workspace.getStageState(Passes.class, Passes::new);
+    private String getPassName(byte[] arguments) {
+        return task.getName() + HexFormat.of().formatHex(arguments);
     }
 
-    /** The passes of one build that accept helpers on this worker, and the rows that it may still take from others. */
-    private static final class Passes implements Workspace.StageState {
-        private final List<BalancedPass<?>> running = new CopyOnWriteArrayList<>();
-        private final AtomicLong spareRowCount = new AtomicLong();
+    private static Memoizer<BatchKey, byte[]> getResults(Workspace workspace) {
+        return workspace.getStageState(Results.class, () -> new Results(new Memoizer<>())).encodedResults;
     }
 
-    /** The sender of {@code job} is idle, and can compute {@code slotCount} batches at once. */
-    private record Offer(BuildJob job, int slotCount) implements BuildJob.Request {}
+    private record Results(Memoizer<BatchKey, byte[]> encodedResults) implements Workspace.StageState {}
+
+    private record BatchKey(String passName, List<Integer> partitions) {}
 
     private record BatchRequest(BuildJob job, byte[] arguments, List<Integer> partitions) implements BuildJob.Request {}
 }

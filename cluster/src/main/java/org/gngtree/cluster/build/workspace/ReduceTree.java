@@ -15,7 +15,7 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 
 /**
- * Runs a {@link PartitionTask} on every partition and merges the results along a tree of workers, so that no node
+ * Runs a {@link PartitionTask} on every partition with a {@link PassDispatcher}, and then merges the results along a tree of workers, so that no node
  * receives more than {@code reduceFanOut} of them. A failed or slow inner node is replaced by one of its descendants.
  */
 public final class ReduceTree<A, R> {
@@ -23,45 +23,47 @@ public final class ReduceTree<A, R> {
 
     private final NodeContext node;
     private final PassRunner<A, R> passRunner;
+    private final PassDispatcher dispatcher;
     private final PartitionTask<A, R> task;
-    private final RpcMethod<Request, ReduceTotal.Reply> method;
+    private final RpcMethod<Request, byte[]> method;
 
     public ReduceTree(NodeContext node, Workspaces workspaces, BuildRecorder recorder, PartitionTask<A, R> task) {
         this.node = node;
         this.passRunner = new PassRunner<>(node, workspaces, recorder, task);
+        this.dispatcher = new PassDispatcher(node, task, passRunner);
         this.task = task;
         this.method = RpcMethod.define(
                 "build.reduce." + task.getName(),
                 task.getPurpose(),
                 RpcMethod.LONG_TIMEOUT,
                 Request.class,
-                ReduceTotal.Reply.class);
+                byte[].class);
         workspaces.registerHandler(
                 method,
-                (workspace, request) -> handleRequest(workspace, request).encodeReply());
+                (workspace, request) -> task.getResultCodec().encoder().apply(handleRequest(workspace, request)));
     }
 
     /** Returns the merged result of all partitions, of which there must be at least one, and records their new owners. */
     public R reduceAll(Workspace workspace, BuildJob job, A arguments) {
-        ReduceTotal<R> total = reduceRemotely(
+        byte[] encodedArguments = task.getArgumentCodec().encoder().apply(arguments);
+        dispatcher.dispatchBatches(workspace, workspace.getOwners().attachMoves(job), encodedArguments);
+        return reduceRemotely(
                 workspace,
                 workspace.getOwners().attachMoves(job),
-                task.getArgumentCodec().encoder().apply(arguments),
+                encodedArguments,
                 workspace.getSources(job).listPartitionIndexes(),
                 Integer.MAX_VALUE);
-        workspace.getOwners().recordMoves(total.getNewOwners());
-        return total.getResult();
     }
 
-    private ReduceTotal<R> handleRequest(Workspace workspace, Request request) {
+    private R handleRequest(Workspace workspace, Request request) {
         A arguments = task.getArgumentCodec().decoder().apply(request.arguments());
         task.fetchValues(workspace.getValues(), request.job(), arguments);
         return request.height() > 0
                 ? reduceRemotely(workspace, request.job(), request.arguments(), request.partitions(), request.height())
-                : passRunner.runPass(workspace, request.job(), request.arguments(), request.partitions());
+                : passRunner.collectResults(workspace, request.job(), request.arguments(), request.partitions());
     }
 
-    private ReduceTotal<R> reduceRemotely(
+    private R reduceRemotely(
             Workspace workspace, BuildJob receivedJob, byte[] arguments, List<Integer> partitions, int maxHeight) {
         // The substitute of an aggregator would otherwise wait for a holder that is already replaced.
         workspace.getRowSources().checkCurrent(receivedJob.sourceGeneration());
@@ -80,7 +82,7 @@ public final class ReduceTree<A, R> {
             groupSize *= fanOut;
         }
         int childHeight = height - 1;
-        BiFunction<String, List<Integer>, ReduceTotal.Reply> call = (worker, indexes) ->
+        BiFunction<String, List<Integer>, byte[]> call = (worker, indexes) ->
                 node.peers().callNode(worker, method, new Request(job, arguments, indexes, childHeight));
         ReduceTotal<R> total = new ReduceTotal<>(task);
         if (childHeight == 0) {
@@ -89,7 +91,7 @@ public final class ReduceTree<A, R> {
                     .createScatter(receivedJob, HedgePolicy.BUILD, call)
                     .streamReplies(partitions, total::addReply);
         } else {
-            Scatter<List<String>, ReduceTotal.Reply> scatter = new Scatter<>(
+            Scatter<List<String>, byte[]> scatter = new Scatter<>(
                     node.scheduler(),
                     HedgePolicy.FORWARDED_BUILD,
                     this::listAggregators,
@@ -101,7 +103,7 @@ public final class ReduceTree<A, R> {
                                     .toList()));
             scatter.streamReplies(splitEvenly(workers, Math.ceilDiv(workers.size(), groupSize)), total::addReply);
         }
-        return total;
+        return total.getResult();
     }
 
     private List<String> listAggregators(List<String> group) {
@@ -118,7 +120,7 @@ public final class ReduceTree<A, R> {
                 .toList();
     }
 
-    /** With {@code height} 0 the receiver scans the partitions itself; otherwise it is the root of a subtree. */
+    /** With {@code height} 0 the receiver returns its own results; otherwise it is the root of a subtree. */
     private record Request(BuildJob job, byte[] arguments, List<Integer> partitions, int height)
             implements BuildJob.Request {}
 }

@@ -1,0 +1,105 @@
+package org.gngtree.cluster.build.workspace;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.build.source.SourcePlan;
+import org.gngtree.cluster.dispatch.TaskDispatcher;
+import org.gngtree.cluster.dispatch.TaskSpec;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Tasks;
+
+/**
+ * The leader's side of a pass: it has a {@link TaskDispatcher} run batches of partitions on the workers that have their files, and records
+ * the new owner of each that another replica has taken over. The results stay with the {@link PassRunner}s. See journal/one-dispatcher.md.
+ */
+final class PassDispatcher {
+    private final NodeContext node;
+    private final PartitionTask<?, ?> task;
+    private final PassRunner<?, ?> runner;
+
+    PassDispatcher(NodeContext node, PartitionTask<?, ?> task, PassRunner<?, ?> runner) {
+        this.node = node;
+        this.task = task;
+        this.runner = runner;
+    }
+
+    /** Returns early if a batch cannot be run. The collection of the results then computes the missing ones, or reports the cause. */
+    void dispatchBatches(Workspace workspace, BuildJob job, byte[] arguments) {
+        List<Batch> batches = createBatches(workspace, job);
+        Map<Integer, String> newOwners = new TreeMap<>();
+        TaskDispatcher<String> dispatcher = new TaskDispatcher<>(
+                node,
+                this::listReadingWorkers,
+                /* allowsStealing= */ true,
+                (worker, index) -> {
+                    Batch batch = batches.get(index);
+                    runner.requestBatch(worker, !worker.equals(batch.holders.owner), job, arguments, batch.partitions);
+                    return worker;
+                },
+                (index, worker) -> {
+                    if (!worker.equals(batches.get(index).holders.owner)) {
+                        batches.get(index).partitions.forEach(partition -> newOwners.put(partition, worker));
+                    }
+                });
+        SourcePlan sources = workspace.getSources(job);
+        List<TaskSpec> specs = IntStream.range(0, batches.size())
+                .mapToObj(index -> {
+                    Batch batch = batches.get(index);
+                    return new TaskSpec(
+                            index,
+                            sources.countMaxRows(batch.partitions),
+                            batch.holders.owner,
+                            batch.holders.sortedReplicas);
+                })
+                .toList();
+        Tasks.tryAction(
+                "Dispatching " + task.getName(),
+                () -> dispatcher.runSpecs(specs, () -> workspace.getRowSources().checkCurrent(job.sourceGeneration())));
+        workspace.getOwners().recordMoves(newOwners);
+    }
+
+    /** A worker that is draining or low on space still reads its files. */
+    private List<String> listReadingWorkers() {
+        return node.getCatalog().listWorkers().stream()
+                .filter(worker -> !node.peers().isAvoided(worker))
+                .toList();
+    }
+
+    private List<Batch> createBatches(Workspace workspace, BuildJob job) {
+        SourcePlan sources = workspace.getSources(job);
+        Function<Integer, List<String>> replicaOrder = workspace.getOwners().loadReplicaOrder(job);
+        Map<Holders, List<Integer>> groups = new LinkedHashMap<>();
+        for (int index : sources.listPartitionIndexes()) {
+            List<String> replicas =
+                    sources.isClustered(index) ? List.of(sources.getHolder(index)) : replicaOrder.apply(index);
+            if (!replicas.isEmpty()) {
+                groups.computeIfAbsent(
+                                new Holders(
+                                        replicas.getFirst(),
+                                        replicas.stream().sorted().toList()),
+                                _ -> new ArrayList<>())
+                        .add(index);
+            }
+        }
+        long rowCount = PartitionBatches.chooseRowCount(
+                node,
+                workspace.getInput(),
+                sources.countMaxRows(sources.listPartitionIndexes()),
+                listReadingWorkers().size());
+        List<Batch> batches = new ArrayList<>();
+        groups.forEach(
+                (holders, partitions) -> PartitionBatches.cutBatches(partitions, sources::getMaxRowCount, rowCount)
+                        .forEach(batch -> batches.add(new Batch(holders, batch))));
+        return batches;
+    }
+
+    /** The workers that can read a partition, of which {@code owner} is preferred. */
+    private record Holders(String owner, List<String> sortedReplicas) {}
+
+    private record Batch(Holders holders, List<Integer> partitions) {}
+}
