@@ -78,8 +78,7 @@ class RowSourcesTest {
             if (fault.destroysRows && moment != Moment.AFTER_PASS) {
                 assertThat(status.rowFileRowCount()).isLessThanOrEqualTo(ROW_COUNT - shardRowCount);
             }
-            assertThat(status.phaseSeconds().get("partition")
-                            + status.phaseSeconds().get("shards"))
+            assertThat(status.elapsedSeconds())
                     .as("simulated seconds, which exceed the limit only if a timeout of minutes was needed")
                     .isLessThan(20);
             scenario.requireAnswer(cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery());

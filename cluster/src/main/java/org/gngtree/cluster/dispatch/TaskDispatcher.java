@@ -69,6 +69,7 @@ public final class TaskDispatcher<R> {
     private final Set<Task> runningTasks = new LinkedHashSet<>();
 
     private final List<Long> finishedNanos = new ArrayList<>();
+    private HedgePolicy speculation = SPECULATION;
     private double meanTaskWeight;
     private long totalStartedWeight;
     private int unfinishedCount;
@@ -129,6 +130,11 @@ public final class TaskDispatcher<R> {
     public TaskDispatcher<R> postponeSpeculationWhile(BooleanSupplier condition) {
         isSpeculationPostponed = condition;
         return this;
+    }
+
+    /** Duplicates a task after {@code maxDelay} at the latest, which suits a short task without siblings to compare it with. */
+    public void limitSpeculationDelay(Duration maxDelay) {
+        speculation = new HedgePolicy(SPECULATION.minDelay(), SPECULATION.medianFactor(), maxDelay);
     }
 
     /** Runs tasks of equal weight on any worker. */
@@ -230,7 +236,7 @@ public final class TaskDispatcher<R> {
         int siblingCount = Math.min(queues.getWorkers().size(), unfinishedCount);
         long reportDelayNanos = HedgePolicy.OVERDUE.getDelayNanos(finishedNanos, siblingCount);
         long stallNanos = HedgePolicy.BUILD.getDelayNanos(finishedNanos, siblingCount);
-        long delayNanos = SPECULATION.getDelayNanos(finishedNanos, siblingCount)
+        long delayNanos = speculation.getDelayNanos(finishedNanos, siblingCount)
                 * (queues.isEmpty() ? 1 : EARLY_SPECULATION_FACTOR);
         long duplicateBudget = getDuplicatedTaskLimit()
                 - runningTasks.stream()

@@ -13,6 +13,7 @@ import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
+import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -74,6 +75,9 @@ final class WaveRunner {
                                         groups.get(index).getFirst(),
                                         groups.get(index).getLast() + 1)),
                 replies::put);
+        if (groups.size() == 1) {
+            dispatcher.limitSpeculationDelay(HedgePolicy.BUILD.minDelay());
+        }
         dispatcher.runTasks(IntStream.range(0, groups.size()).boxed().toList(), checkActive);
         return replies.values().stream()
                 .flatMap(Arrays::stream)
