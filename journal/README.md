@@ -16,6 +16,9 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [data-movement](data-movement.md) | A pulled, direct shuffle and copied replicas |
 | | [version-layout](version-layout.md) | Replicating codes instead of rows, with and without row files |
 | | [pass-balancing](pass-balancing.md) | Delegating partitions, retained rows and broadcasts before the shuffle |
+| | [one-dispatcher](one-dispatcher.md) | One mechanism for stealing, retries and duplicates |
+| | [bucketed-shuffle](bucketed-shuffle.md) | One pass that assigns and sorts; rows that stay in row files |
+| | [subtree-placement](subtree-placement.md) | Building each subtree where its rows are; contiguous or scattered regions |
 | | [row-file-sources](row-file-sources.md) | Reading the previous version, and recomputing lost row files by routing |
 | | [stragglers](stragglers.md) | Hedging, speculation and avoiding slow workers |
 | | [worker-memory](worker-memory.md) | Dividing 4 GiB between heap and page cache |

@@ -35,4 +35,4 @@ discarded if another has delivered one, no longer worked.
 
 A builder reads one range per run and shard. In a **first** build that is 28 KB at 2B rows and 6 KB at 10B (calculated, 400 workers). A night is not affected,
 because few rows are copied, and they go to few shards. Merging a worker's runs, or pulling eight shards at once into local scratch files, would restore large
-reads for one more write and read of every row. Neither is built (K330).
+reads for one more write and read of every row. Neither is built.

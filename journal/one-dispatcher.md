@@ -17,5 +17,8 @@ stalled holder.
 | One dispatcher per aggregator of the reduce tree | The replicas of a chunk lie in other groups, whose load it does not know |
 | Pulls without failover: a builder reports a lost source, and the leader runs its batches again | Every builder then fails and repeats its shard, where today it only changes the replica that it asks |
 
+**A failure that this found.** The root now trains in a single task, which has no siblings to be compared with. On a worker with a slow disk it was awaited for the
+maximum delay: `scan` took 196 s in the simulation, and 21 to 26 s on a worker that was cut off from the others. With a duplicate after 4 s, that is 6 s and 8 to 9 s.
+
 **Cost.** The leader makes one call per batch, 4,000 at 2B rows, and the collection adds a round of calls. A holder that stalls without being
 reported as slow is awaited twice, for at least 4 s by the dispatcher and again by the collection.

@@ -32,6 +32,8 @@ columns do not isolate the changes below. The spread among the workers does show
 
 ## Delegating partitions
 
+The [dispatcher](one-dispatcher.md) has since replaced this mechanism.
+
 I first took the processor time of a pass for the largest term. It was the spread: one pass took 0.6 s on one worker and 8.5 s on another.
 [stragglers.md](stragglers.md) found that one pass predicts the next poorly, so the balance is found during each pass.
 
