@@ -13,9 +13,14 @@ import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
@@ -26,6 +31,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.simulation.check.FileMonitor;
 import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.runtime.SimulatedFile;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -152,6 +158,60 @@ class FiltersTest {
             assertRefusal(api -> api.runQuery(DATASET, query), ErrorCode.CONFLICT, "build a new version");
             assertThat(scenario.callApi(api -> api.runScan(DATASET, query)).ids())
                     .containsExactly(1234);
+        });
+    }
+
+    @Test
+    void cachedMaskIsNotUsedAfterADeletion() {
+        scenario.runChecks(this::importRows, () -> {
+            Filter filter = Filter.createIn("label", List.of("p1234", "p17777"));
+            checkIds(NEAR_ORIGIN, filter, 1234, 17777);
+
+            DeletionRequest deletion = new DeletionRequest(Filter.createEqual("label", "p1234"), null);
+            assertThat(scenario.callApi(api -> api.submitDeletion(DATASET, deletion, null))
+                            .state())
+                    .isEqualTo(Deletion.State.COMPLETE);
+
+            checkIds(NEAR_ORIGIN, filter, 17777);
+            scenario.buildVersion();
+            checkIds(NEAR_ORIGIN, filter, 17777);
+            checkFarRows();
+        });
+    }
+
+    @Test
+    void buildWaitsForAnUnreadableColumnFileInsteadOfIndexingNulls() {
+        scenario.runChecks(() -> scenario.importLine(1, CHUNK_ROW_COUNT), () -> {
+            importChunks(KEY, CHUNK_ROW_COUNT, 1, id -> id);
+            Blob columnFile = cluster.getCommittedCatalog().blobs().values().stream()
+                    .filter(blob -> BlobKind.LABELS.matchesName(blob.name()))
+                    .findFirst()
+                    .orElseThrow();
+            List<SimulatedFile> copies = columnFile.replicas().stream()
+                    .map(worker -> cluster.getNode(worker)
+                            .getMachine()
+                            .getDisk()
+                            .getFiles()
+                            .get(columnFile.name()))
+                    .toList();
+            copies.forEach(copy -> copy.setUnreadablePosition(0));
+            long buildId = scenario.callApi(api -> api.submitBuild(DATASET, new BuildRequest(null, null, null), null))
+                    .id();
+
+            Convergence convergence = new Convergence(cluster, new FileMonitor(cluster));
+            convergence.waitUntilResolved("the reason", () -> {
+                BuildStatus build = scenario.callApi(api -> api.getBuild(buildId));
+                assertThat(build.state()).isIn(BuildState.QUEUED, BuildState.RUNNING);
+                return String.valueOf(build.waitingReason()).contains(columnFile.name()) ? null : build.toString();
+            });
+            copies.forEach(copy -> copy.setUnreadablePosition(-1));
+            convergence.waitUntilResolved(
+                    "the commit",
+                    () -> scenario.callApi(api -> api.getBuild(buildId)).state() == BuildState.COMMITTED
+                            ? null
+                            : "running");
+
+            checkIds(NEAR_ORIGIN, Filter.createEqual("key", 1500), 1500);
         });
     }
 

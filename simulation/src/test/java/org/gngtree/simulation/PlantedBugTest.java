@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.catalog.Blob;
@@ -76,6 +78,26 @@ class PlantedBugTest {
                     log == null ? null : intercept(ReplicatedLog.class, log, "appendCommand", dropShard);
             return NodeFactory.PRODUCTION.startNode(descriptor, settings, runtime, buggyLog);
         });
+    }
+
+    /** The checksum in a reply with payloads no longer matches them, so the leader logs an error instead of committing. */
+    @Test
+    void changedAttributeIsNotCommitted() {
+        assertCaught(Set.of("logged-error"), (descriptor, settings, runtime, log) -> {
+            Transport transport =
+                    intercept(Transport.class, runtime.transport(), "sendRequest", (arguments, original) -> {
+                        CompletableFuture<?> reply = (CompletableFuture<?>) original.invoke();
+                        return Rpc.removeDestination((String) arguments[2]).equals("columns.read-payloads")
+                                ? reply.thenApply(value -> {
+                                    ((byte[]) value)[Integer.BYTES] ^= 1;
+                                    return value;
+                                })
+                                : reply;
+                    });
+            return NodeFactory.PRODUCTION.startNode(
+                    descriptor, settings, new NodeRuntime(runtime.scheduler(), transport, runtime.disk()), log);
+        });
+        
     }
 
     /** A search on an unreachable worker counts as one without hits. */
