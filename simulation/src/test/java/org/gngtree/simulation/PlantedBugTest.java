@@ -10,8 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.gngtree.api.ApiJson;
-import org.gngtree.api.BuildRequest;
-import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.catalog.Blob;
@@ -97,7 +95,6 @@ class PlantedBugTest {
             return NodeFactory.PRODUCTION.startNode(
                     descriptor, settings, new NodeRuntime(runtime.scheduler(), transport, runtime.disk()), log);
         });
-        
     }
 
     /** A search on an unreachable worker counts as one without hits. */

@@ -1,6 +1,7 @@
 package org.gngtree.core.attributes;
 
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.Map;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.kernel.Hashes;
@@ -25,16 +26,29 @@ public final class AttributeChecksum {
     public static long sumColumn(String name, AttributeColumn values, long[] ids) {
         byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
         long key = hashText(nameBytes, 0, nameBytes.length);
-        boolean isString = values.type() == AttributeType.STRING;
-        int[] offsets = values.offsets();
         long sum = 0;
-        for (int row = 0, rowCount = values.countRows(); row < rowCount; row++) {
-            if (!values.isNull(row)) {
-                long value = isString ? hashText(values.text(), offsets[row], offsets[row + 1]) : values.numbers()[row];
-                sum += Hashes.combine(key + value * MULTIPLIER, ids[row]);
+        if (values.type() == AttributeType.STRING) {
+            byte[] text = values.text();
+            int[] offsets = values.offsets();
+            for (int row = 0; row < offsets.length - 1; row++) {
+                sum += hashValue(key, hashText(text, offsets[row], offsets[row + 1]), ids[row]);
+            }
+        } else {
+            long[] numbers = values.numbers();
+            for (int row = 0; row < numbers.length; row++) {
+                sum += hashValue(key, numbers[row], ids[row]);
             }
         }
-        return sum;
+        // A null is stored as 0 or as the empty string, whose hash is 0. Subtracting these terms keeps branches out of
+        // the loops.
+        return sum
+                - BitSet.valueOf(values.nullBits()).stream()
+                        .mapToLong(row -> hashValue(key, 0, ids[row]))
+                        .sum();
+    }
+
+    private static long hashValue(long key, long value, long id) {
+        return Hashes.combine(key + value * MULTIPLIER, id);
     }
 
     /** Hashes the bytes from {@code text[start]} below {@code text[end]}. */

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowPayloads;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +128,7 @@ public final class PayloadDecoder {
                 text = Arrays.copyOf(
                         text, Math.toIntExact(Math.max(predictedSize, textSize * 9L / 8) + size + INITIAL_TEXT_SIZE));
             }
-            System.arraycopy(source, start, text, textSize, size);
+            Buffers.copyAhead(source, start, text, textSize, size);
             textSize += size;
             offsets[row + 1] = textSize;
         }

@@ -87,7 +87,7 @@ public final class PayloadEncoder {
             if (column.type() == AttributeType.STRING) {
                 int size = column.offsets()[row + 1] - column.offsets()[row];
                 position = writeVarint(size, bytes, position);
-                System.arraycopy(column.text(), column.offsets()[row], bytes, position, size);
+                Buffers.copyAhead(column.text(), column.offsets()[row], bytes, position, size);
                 position += size;
             } else {
                 long number = column.numbers()[row];

@@ -14,6 +14,7 @@ public final class Buffers {
     public static final int MAX_VARINT_SIZE = 10;
 
     private static final int BITS_PER_VARINT_BYTE = 7;
+    private static final int SHORT_COPY_SIZE = 24;
 
     private Buffers() {}
 
@@ -46,6 +47,19 @@ public final class Buffers {
                     + ", but this release reads version " + version);
         }
         return buffer;
+    }
+
+    /** Like {@link System#arraycopy} for ranges that do not overlap, but faster for a few bytes. It may overwrite up to 24 bytes after the target range. */
+    public static void copyAhead(byte[] source, int sourceOffset, byte[] target, int targetOffset, int size) {
+        if (size <= SHORT_COPY_SIZE
+                && sourceOffset <= source.length - SHORT_COPY_SIZE
+                && targetOffset <= target.length - SHORT_COPY_SIZE) {
+            for (int offset = 0; offset < SHORT_COPY_SIZE; offset += Long.BYTES) {
+                LONGS.set(target, targetOffset + offset, (long) LONGS.get(source, sourceOffset + offset));
+            }
+        } else {
+            System.arraycopy(source, sourceOffset, target, targetOffset, size);
+        }
     }
 
     /** Writes an unsigned LEB128 integer. */

@@ -66,7 +66,7 @@ public final class RowPayloads {
         }
         int sourceOffset = source.getOffset(sourceRow);
         int offset = allocatePayload(row, source.getSize(sourceRow));
-        System.arraycopy(source.bytes, sourceOffset, bytes, offset, getSize(row));
+        Buffers.copyAhead(source.bytes, sourceOffset, bytes, offset, getSize(row));
     }
 
     /** Copies the payloads of the rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]} of {@code source} to those from {@code firstRow} on. */
@@ -91,7 +91,7 @@ public final class RowPayloads {
             }
         }
         for (int row = firstRow; row < endRow; offset += getSize(row++)) {
-            System.arraycopy(sourceBytes, getOffset(row), bytes, offset, getSize(row));
+            Buffers.copyAhead(sourceBytes, getOffset(row), bytes, offset, getSize(row));
             handles[row] = ((long) offset << Integer.SIZE) | getSize(row);
         }
     }

@@ -109,14 +109,19 @@ final class PackedNumbers {
         return wordIndex < nullWordCount ? (long) Buffers.LONGS.get(frame, HEADER_SIZE + wordIndex * Long.BYTES) : 0;
     }
 
-    long[] copyNullWords() {
-        long[] words = new long[nullWordCount];
-        Buffers.wrap(frame).position(HEADER_SIZE).asLongBuffer().get(words);
-        return words;
+    /** Returns the null bits of {@code rows}, as {@link BitSet#toLongArray} does. */
+    long[] selectNullWords(int[] rows) {
+        BitSet nullRows = new BitSet();
+        for (int index = 0; index < rows.length && nullWordCount > 0; index++) {
+            if (isNull(rows[index])) {
+                nullRows.set(index);
+            }
+        }
+        return nullRows.toLongArray();
     }
 
     boolean isNull(int row) {
-        return (getNullWord(row / Long.SIZE) & (1L << row)) != 0;
+        return nullWordCount > 0 && (getNullWord(row / Long.SIZE) & (1L << row)) != 0;
     }
 
     /** Returns the number minus the minimum, or 0 for a null. */

@@ -6,11 +6,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.gngtree.core.attributes.AttributeChecksum;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.ColumnSelector;
-import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.attributes.Condition;
 import org.gngtree.core.attributes.FilterTable;
 import org.gngtree.core.attributes.PayloadEncoder;
@@ -106,14 +106,12 @@ public final class ShardAttributes implements FilterTable {
                     index++;
                 }
                 if (index > start && !stored.isEmpty()) {
-                    Map<String, AttributeColumn> values = decodeSegment(stored, segment);
-                    if (index - start < endRow - firstRow) {
-                        values = ColumnSet.fromColumns(values)
-                                .copyRows(Arrays.stream(rows, start, index)
-                                        .map(row -> row - firstRow)
-                                        .toArray())
-                                .columns();
-                    }
+                    Map<String, AttributeColumn> values = decodeRows(
+                            stored,
+                            segment,
+                            Arrays.stream(rows, start, index)
+                                    .map(row -> row - firstRow)
+                                    .toArray());
                     checksum += AttributeChecksum.sumColumns(values, Arrays.copyOfRange(block.getIds(), start, index));
                     new PayloadEncoder(selectors, values, index - start).attachPayloads(block, start);
                 }
@@ -131,7 +129,11 @@ public final class ShardAttributes implements FilterTable {
         for (int segment = 0; segment < segmentEnds.length && !stored.isEmpty(); segment++) {
             int segmentRow = segment == 0 ? 0 : segmentEnds[segment - 1];
             checksum += AttributeChecksum.sumColumns(
-                    decodeSegment(stored, segment),
+                    decodeRows(
+                            stored,
+                            segment,
+                            IntStream.range(0, segmentEnds[segment] - segmentRow)
+                                    .toArray()),
                     shard.getIds(subtree.getRoot().firstRow() + segmentRow, segmentEnds[segment] - segmentRow));
         }
         return checksum;
@@ -148,9 +150,9 @@ public final class ShardAttributes implements FilterTable {
         return stored;
     }
 
-    private static Map<String, AttributeColumn> decodeSegment(Map<String, SubtreeColumn> stored, int segment) {
+    private static Map<String, AttributeColumn> decodeRows(Map<String, SubtreeColumn> stored, int segment, int[] rows) {
         Map<String, AttributeColumn> values = new HashMap<>();
-        stored.forEach((name, column) -> values.put(name, column.decodeSegment(segment)));
+        stored.forEach((name, column) -> values.put(name, column.decodeRows(segment, rows)));
         return values;
     }
 

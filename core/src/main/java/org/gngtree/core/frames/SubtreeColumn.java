@@ -126,32 +126,61 @@ final class SubtreeColumn {
         }
     }
 
-    /** Returns the values of all rows of {@code segment}. */
-    AttributeColumn decodeSegment(int segment) {
-        int rowCount = countRows(segment);
+    /** Returns the values of the ascending {@code rows}, which count from the start of {@code segment}. */
+    AttributeColumn decodeRows(int segment, int[] rows) {
         byte[] frame = frames.segments().get(segment);
         PackedNumbers packed = new PackedNumbers(frame);
-        if (dictionary != null) {
-            ColumnBuilder values = new ColumnBuilder(AttributeType.STRING);
-            for (int row = 0; row < rowCount; row++) {
-                if (packed.isNull(row)) {
-                    values.addNull();
-                } else {
-                    values.addRow(dictionary, (int) packed.getNumber(row));
-                }
+        long[] nullWords = packed.selectNullWords(rows);
+        if (frames.type() != AttributeType.STRING) {
+            long[] numbers = new long[rows.length];
+            for (int index = 0; index < rows.length; index++) {
+                numbers[index] = packed.getNumber(rows[index]);
             }
-            return values.buildColumn();
+            return new AttributeColumn(frames.type(), nullWords, numbers, new int[0], new byte[0]);
         }
-        if (frames.type() == AttributeType.STRING) {
-            return decodePlainText(frame, rowCount);
+        int[] starts = new int[rows.length];
+        int[] offsets = new int[rows.length + 1];
+        if (dictionary != null) {
+            int[] entryOffsets = dictionary.offsets();
+            for (int index = 0; index < rows.length; index++) {
+                int entry = (int) packed.getNumber(rows[index]);
+                starts[index] = entryOffsets[entry];
+                offsets[index + 1] =
+                        offsets[index] + (packed.isNull(rows[index]) ? 0 : entryOffsets[entry + 1] - starts[index]);
+            }
+        } else {
+            int position = locateText(frame, packed, countRows(segment), rows[0]);
+            for (int index = 0, row = rows[0]; index < rows.length; row++) {
+                int size = (int) packed.getNumber(row);
+                if (row == rows[index]) {
+                    starts[index] = position;
+                    offsets[index + 1] = offsets[index] + size;
+                    index++;
+                }
+                position += size;
+            }
         }
-        long[] numbers = new long[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            numbers[row] = packed.getNumber(row);
-        }
-        return new AttributeColumn(frames.type(), packed.copyNullWords(), numbers, new int[0], new byte[0]);
+        return new AttributeColumn(
+                AttributeType.STRING,
+                nullWords,
+                new long[0],
+                offsets,
+                gatherText(dictionary == null ? frame : dictionary.text(), starts, offsets));
     }
 
+    /** Concatenates the strings at {@code starts}, with one copy for each run of adjacent ones. */
+    private static byte[] gatherText(byte[] source, int[] starts, int[] offsets) {
+        byte[] text = new byte[offsets[starts.length]];
+        for (int first = 0, end = 1; first < starts.length; first = end++) {
+            while (end < starts.length && starts[end] - starts[first] == offsets[end] - offsets[first]) {
+                end++;
+            }
+            Buffers.copyAhead(source, starts[first], text, offsets[first], offsets[end] - offsets[first]);
+        }
+        return text;
+    }
+
+    /** Decodes strings without nulls. */
     private static AttributeColumn decodePlainText(byte[] frame, int rowCount) {
         PackedNumbers sizes = new PackedNumbers(frame);
         int[] offsets = new int[rowCount + 1];
@@ -161,7 +190,7 @@ final class SubtreeColumn {
         int start = locateText(frame, sizes, rowCount, 0);
         return new AttributeColumn(
                 AttributeType.STRING,
-                sizes.copyNullWords(),
+                new long[0],
                 new long[0],
                 offsets,
                 Arrays.copyOfRange(frame, start, start + offsets[rowCount]));

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,9 +83,29 @@ class ShardAttributesTest {
             }
             checkConditions(attributes, column, expected);
         }
+        checkSubset(attributes, columns, ids);
         List<ColumnSelector> laterColumns = new ArrayList<>(columns);
         laterColumns.add(new ColumnSelector("added", AttributeType.DATE));
         assertThat(writeIndex(subtrees, laterColumns)).isEqualTo(file);
+    }
+
+    private void checkSubset(ShardAttributes attributes, List<ColumnSelector> columns, long[] ids) throws IOException {
+        int[] rows = IntStream.range(0, ids.length)
+                .filter(row -> row == ids.length - 1 || random.nextInt(3) == 0)
+                .toArray();
+        RowBlock subset = RowBlock.wrap(1, 0, new float[rows.length]);
+        attributes.attachPayloads(rows, columns, subset);
+        Map<String, AttributeColumn> decoded = PayloadDecoder.decodeColumns(
+                columns, subset, IntStream.range(0, rows.length).toArray());
+        for (ColumnSelector column : columns) {
+            AttributeColumn values = decoded.get(column.key());
+            List<@Nullable Object> actual =
+                    values == null ? Collections.nCopies(rows.length, null) : values.viewValues();
+            assertThat(actual)
+                    .isEqualTo(Arrays.stream(rows)
+                            .mapToObj(row -> valuesByColumn.get(column).get((int) ids[row]))
+                            .toList());
+        }
     }
 
     private void addColumns(float[] vectors) {
