@@ -42,6 +42,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [row-prefetch](row-prefetch.md) | Concurrent row reads, and keeping cell files cached |
 | | [processor-shares](processor-shares.md) | Sharing cores among searches and builds, and three causes of collapse |
 | | [row-masks](row-masks.md) | Excluding rows before they can tighten a bound |
+| | [filters](filters.md) | Semantics, gathering the matching codes, and the cost of attributes in builds and uploads |
 | | [index-format-2](index-format-2.md) | One planned format for attribute frames, streamed subtrees and kept codebooks |
 | | [candidate-lists](candidate-lists.md) | Votes in batches on one snapshot, the binary body, and audit digests |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |

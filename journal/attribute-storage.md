@@ -46,6 +46,6 @@ cores. Runs alternated after one warm-up each. The attributes were a person of 1
 | No attributes | 0.70, 0.59, 0.55, 0.48 | 880,000 | 257 |
 | Four attributes | 1.09, 1.20, 0.95, 1.04 | 470,000 | 297 |
 
-Four attributes add 15% to the bytes but nearly halve the rate. The cause was not profiled. Each chunk now takes a second request,
+Four attributes add 15% to the bytes but nearly halve the rate. [filters](filters.md#uploading) has a profile. Each chunk now takes a second request,
 replication and catalog command, and every value is written and parsed as JSON. Sending the columns in binary with the rows would
-remove both. Builds do not read column files yet; [index-format-2](index-format-2.md) plans that.
+remove both.

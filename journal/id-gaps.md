@@ -41,8 +41,7 @@ chunk file, so a correction rewrites only the small one.
 
 `RowPartitioner` moves every row once per level. Copying payloads there would grow their array by its size per level, and
 looking them up by id afterwards needs a hash table per subtree. The partitioner instead moves an 8-byte handle. A block
-without payloads has no array, and its segments have the same bytes as before. No build attaches payloads until
-[index format 2](index-format-2.md) can store them.
+without payloads has no array, and its segments have the same bytes as before.
 
 ## Cost
 

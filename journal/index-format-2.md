@@ -43,14 +43,14 @@ key, position and size of each part. docs/file-formats.md has the bytes.
 
 ## Attribute frames
 
-A column header has the encoding, the dictionary if there is one, and each segment's null count, minimum and maximum. Strings
+A column header has the dictionary if there is one, and each segment's frame has its minimum and range. Strings
 compare by their UTF-8 bytes. The label is the column `label`. A column that a subtree does not list is null, so adding a
 column touches no version.
 
 | Encoding | For | Values of a segment |
 |---|---|---|
-| Offsets | Integers and dates | Null bits if any row is null; each value minus the segment's minimum, unsigned, in 0, 4, 8, 16, 32 or 64 bits |
-| Dictionary | Strings with at most 4,096 distinct values in the subtree | As offsets, of indexes into the sorted dictionary |
+| Offsets | Integers and dates | Null bits if any row is null; each value minus the segment's minimum, unsigned, in as many bits as the range needs |
+| Dictionary | Strings with at most 4,096 distinct values in the subtree | As offsets, of indexes into the dictionary, which needs no order |
 | Plain | Other strings | Null bits; lengths as offsets; the concatenated text; the text position of every 64th row |
 
 The first plan was a sorted dictionary for every string column. A model of one subtree refuted it: 500,000 rows with strings of
@@ -80,7 +80,7 @@ site take about 15 bytes, or 30 for two replicas. Integer keys take a third of a
 | Attributes in row files too | A rebuild can read them from an index replica by their directory entry |
 
 A [mask](row-masks.md) alone does not speed up a filter that keeps a random 10% of the rows. With one codebook per subtree, a
-batch can gather the matching codes into temporary tiles, which needs nothing further in the file.
+search can [gather the matching codes](filters.md), which needs nothing further in the file.
 
 ## From the chunk to the index
 
@@ -98,5 +98,5 @@ revision. Dictionaries and ranges hold values, so erasure waits for a version's 
 
 ## Versions in format 1
 
-They keep their reader, and their writer for repair. They have no attribute frames, so a filter on one must be refused with the
-advice to rebuild, or be resolved to ids from the column files. The `attributes` of hits come from column files in any version.
+They keep their reader, and their writer for repair. They have no attribute frames, so a filter on one is refused with the
+advice to rebuild. The `attributes` of hits come from column files in any version.

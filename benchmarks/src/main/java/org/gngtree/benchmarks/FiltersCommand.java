@@ -130,7 +130,7 @@ final class FiltersCommand implements Callable<Integer> {
         }
     }
 
-    /** A new seed makes each build start from the chunks. */
+    /** Each round has a new seed, and so another tree. */
     private void measureBuilds(GngTreeClient client) {
         for (int round = 0; round < roundCount; round++) {
             BuildRequest request = new BuildRequest(round + 1L, null, null);

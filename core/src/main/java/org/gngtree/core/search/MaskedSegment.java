@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the matching codes are gathered into blocks of their own. It does not reference the index, which it may outlive. Thread-safe.
  */
 final class MaskedSegment {
-    /** Gathering costs about as much as so many probes do. */
+    /** An estimate of the probes that cost as much as gathering does. See journal/filters.md. */
     static final int MIN_GATHERING_PROBE_COUNT = 24;
 
     /** A denser mask saves less than gathering costs. */
