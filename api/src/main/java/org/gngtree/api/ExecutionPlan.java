@@ -9,12 +9,18 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonIgnoreProperties({"training", "shuffle", "replication"}) // Stored in catalogs up to release 0.4.0.
 public record ExecutionPlan(
-        @Nullable Placement placement, @Nullable RowFiles rowFiles) {
+        @Nullable Placement placement,
+        @Nullable RowFiles rowFiles,
+        @Nullable Codebooks codebooks) {
     public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null);
+
+    public ExecutionPlan(@Nullable Placement placement, @Nullable RowFiles rowFiles) {
+        this(placement, rowFiles, null);
+    }
 
     /** Returns the equivalent plan in which each default is null. */
     public ExecutionPlan withoutDefaults() {
-        return new ExecutionPlan(omitDefault(placement), omitDefault(rowFiles));
+        return new ExecutionPlan(omitDefault(placement), omitDefault(rowFiles), omitDefault(codebooks));
     }
 
     private static <T extends Enum<T>> @Nullable T omitDefault(@Nullable T value) {
@@ -30,6 +36,18 @@ public record ExecutionPlan(
          * a later build moves more rows. Use it where a few clusters receive most queries.
          */
         SCATTERED
+    }
+
+    /** Where the codebooks of a build come from. See journal/index-patches.md. */
+    public enum Codebooks {
+        /** A shard keeps those of the previous version while they fit, and its replicas receive only the codes that they lack. */
+        KEEP,
+
+        /**
+         * Every shard trains its own, and its index file is copied whole. That sends 80 more bytes per row of 64 dimensions, but each
+         * replica reads no old index file. Use it where the network is much faster than the disks.
+         */
+        TRAIN
     }
 
     /** Where a search reads the rows of its candidates. See journal/version-layout.md. */

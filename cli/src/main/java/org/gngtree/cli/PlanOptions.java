@@ -12,7 +12,10 @@ final class PlanOptions {
     @Option(names = "--row-files", paramLabel = "PLAN", description = "on_builder (default) or none.")
     ExecutionPlan.@Nullable RowFiles rowFiles;
 
+    @Option(names = "--codebooks", paramLabel = "PLAN", description = "keep (default) or train.")
+    ExecutionPlan.@Nullable Codebooks codebooks;
+
     ExecutionPlan toPlan() {
-        return new ExecutionPlan(placement, rowFiles);
+        return new ExecutionPlan(placement, rowFiles, codebooks);
     }
 }

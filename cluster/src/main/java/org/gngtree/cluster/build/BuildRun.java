@@ -6,6 +6,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.publish.FinishedShards;
+import org.gngtree.cluster.build.publish.PreviousShards;
 import org.gngtree.cluster.build.publish.ShardResult;
 import org.gngtree.cluster.build.publish.VersionPublisher;
 import org.gngtree.cluster.build.shuffle.RowAssignment;
@@ -45,6 +46,7 @@ final class BuildRun {
     private final FinishedShards shards;
     private final VersionPublisher publisher;
     private Build.@Nullable RowCounts rowCounts;
+    private final PreviousShards previousShards;
 
     BuildRun(
             BuildServices services,
@@ -62,6 +64,12 @@ final class BuildRun {
                 new UpperTreeGrower(services.levelTrainer, services.checkpoints, leadership, workspace, job, progress);
         this.pass = new InputPass(services, leadership, workspace, job);
         this.shards = new FinishedShards(node, services.replicator);
+        this.previousShards = new PreviousShards(
+                node,
+                services.codebooks,
+                services.manifests,
+                leadership,
+                job.key().id());
         this.publisher =
                 new VersionPublisher(node, services.replicator, services.versionLoader, leadership, job.key(), shards);
     }
@@ -98,9 +106,11 @@ final class BuildRun {
         if (findLayout() == null
                 && getBuild().featureLevel() != null
                 && workspace.getInput().rowCount() > 0) {
-            leadership.commitCommand(new ShardLayout.SaveShardLayout(
-                    buildId, ShardPlanner.createLayout(node, workspace.getInput(), tree, assignment)));
+            previousShards.saveLayout(
+                    tree,
+                    ancestry -> ShardPlanner.createLayout(node, workspace.getInput(), tree, assignment, ancestry));
         }
+        previousShards.loadCodebooks();
         return ShardLayout.decodePlan(leadership.getCatalog(), buildId, tree);
     }
 
@@ -138,6 +148,7 @@ final class BuildRun {
                         plan,
                         index,
                         assignment.findEmptyPartitions(order, plan.getTreeNodeIds(index)),
+                        previousShards.findParent(index),
                         null),
                 (index, result) -> {
                     shards.addShard(index, result);

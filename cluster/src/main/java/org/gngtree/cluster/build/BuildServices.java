@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build;
 
+import org.gngtree.cluster.build.publish.CodebookStore;
 import org.gngtree.cluster.build.publish.ShardBuilder;
 import org.gngtree.cluster.build.shuffle.Shuffle;
 import org.gngtree.cluster.build.source.SourceChooser;
@@ -15,6 +16,7 @@ import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.cluster.storage.PatchTransfer;
 
 /** The build components of a node. Every node has them: workers serve their requests, and the leader sends them. */
 public final class BuildServices {
@@ -27,6 +29,7 @@ public final class BuildServices {
     final SourceChooser sourceChooser;
     final Shuffle shuffle;
     final CheckpointStore checkpoints;
+    final CodebookStore codebooks;
     final LevelTrainer levelTrainer;
     final ShardBuilder shardBuilder;
     final BuildRecorder recorder;
@@ -52,7 +55,16 @@ public final class BuildServices {
         shuffle = new Shuffle(node, store, workspaces, recorder);
         levelTrainer = new LevelTrainer(files, workspaces, recorder);
         checkpoints = new CheckpointStore(node.scheduler(), transfer, replicator);
-        shardBuilder = new ShardBuilder(node, workspaces, store, replicator, shuffle, recorder, versionLoader);
+        codebooks = new CodebookStore(node, store, transfer, replicator);
+        shardBuilder = new ShardBuilder(
+                node,
+                workspaces,
+                store,
+                replicator,
+                new PatchTransfer(node, store, transfer, replicator),
+                shuffle,
+                recorder,
+                versionLoader);
     }
 
     /** Frees the memory and the scratch files of builds that have ended. */

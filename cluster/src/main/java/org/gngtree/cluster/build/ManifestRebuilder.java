@@ -133,7 +133,15 @@ public final class ManifestRebuilder {
                 .findRebuildTarget(index)
                 .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, index.name() + " has no readable replica"));
         return services.shardBuilder
-                .requestShard(builder, job, tree, plan, shardIndex, new BitSet(), index)
+                .requestShard(
+                        builder,
+                        job,
+                        tree,
+                        plan,
+                        shardIndex,
+                        new BitSet(),
+                        services.codebooks.loadForRepair(leadership.getCatalog(), index.name(), null),
+                        index)
                 .summary();
     }
 

@@ -52,6 +52,10 @@ public final class ShardRebuilder {
     }
 
     private void rebuildShard(Catalog catalog, Blob blob, String worker) {
+        if (BlobKind.CODEBOOKS.matchesName(blob.name())) {
+            services.codebooks.replaceLostFile(leadership, blob);
+            return;
+        }
         LOG.warn("Shard {} has no intact replica; rebuilding it on {}", blob.name(), worker);
         long buildId = BlobNames.getOwnerId(blob.name());
         BuildJob job = BuildJob.fromCatalog(catalog, buildId, true, services.node.getName());
@@ -67,6 +71,7 @@ public final class ShardRebuilder {
                     manifest.getPlan(),
                     shardIndex,
                     new BitSet(),
+                    services.codebooks.loadForRepair(catalog, blob.name(), manifest.getSummary(shardIndex)),
                     isIndex ? blob : null);
             if (!isIndex) {
                 replaceShard(blob, worker, result, manifest.getSummary(shardIndex));

@@ -18,6 +18,9 @@ public enum BlobKind {
     CELLS(Replication.LOCAL_CACHE),
     /** A shard of release 0.1.0, until it is converted to an index file. */
     SHARD(Replication.RECOMPUTABLE),
+
+    /** The codebooks that the index files of a version may have kept from its predecessor. */
+    CODEBOOKS(Replication.RECOMPUTABLE),
     MANIFEST(Replication.BROADCAST),
     CHECKPOINT(Replication.RECOMPUTABLE);
 

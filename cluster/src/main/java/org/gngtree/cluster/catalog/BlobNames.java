@@ -49,6 +49,10 @@ public final class BlobNames {
         return Long.parseLong(replacementName.split("-", -1)[4]);
     }
 
+    public static String getCodebooksName(long buildId, long contentHash) {
+        return getName(buildId, BlobKind.CODEBOOKS, 0, contentHash);
+    }
+
     /** Returns the name of the partial file of {@code chunkName} whose rows have the row checksum {@code contentHash}. */
     public static String getPartialName(String chunkName, long contentHash) {
         return getPartialPrefix(chunkName) + Long.toHexString(contentHash);

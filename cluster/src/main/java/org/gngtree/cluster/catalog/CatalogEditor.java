@@ -219,12 +219,20 @@ public final class CatalogEditor {
     void putBuild(Build build) {
         builds = builds.plus(build.id(), build);
         if (build.state().isFinal() && build.version() == null) {
-            shardLayouts = shardLayouts.minus(build.id());
+            removeShardLayout(build.id());
         }
     }
 
     void putShardLayout(long buildId, ShardLayout layout) {
         shardLayouts = shardLayouts.plus(buildId, layout);
+    }
+
+    void removeShardLayout(long buildId) {
+        ShardLayout layout = shardLayouts.get(buildId);
+        if (layout != null && layout.inheritance() != null) {
+            removeBlob(layout.inheritance().fileName());
+        }
+        shardLayouts = shardLayouts.minus(buildId);
     }
 
     void removeBuild(long id) {
@@ -335,7 +343,7 @@ public final class CatalogEditor {
     private void removeVersionBlobs(Version version) {
         BuildKey key = base.getBuildKey(version.buildId());
         removeBlob(key.getManifestName());
-        shardLayouts = shardLayouts.minus(version.buildId());
+        removeShardLayout(version.buildId());
         for (int shardIndex = 0; shardIndex < version.shardCount(); shardIndex++) {
             removeBlob(key.getIndexName(shardIndex));
             removeBlob(key.getShardName(shardIndex));

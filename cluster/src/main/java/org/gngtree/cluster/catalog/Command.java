@@ -52,6 +52,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(RequestCommands.ApplyRequest.class),
     @JsonSubTypes.Type(RequestCommands.RefuseRequest.class),
     @JsonSubTypes.Type(RequestCommands.ApplyOnce.class),
+    @JsonSubTypes.Type(Inheritance.ReplaceCodebooks.class),
     @JsonSubTypes.Type(ReplaceShard.class),
     @JsonSubTypes.Type(ReplaceShards.class),
     @JsonSubTypes.Type(PartialChunks.SetPartialChunk.class),

@@ -18,7 +18,7 @@ public sealed interface RowOrigin {
                                 .equals(BlobNames.getSiblingName(name, BlobKind.ROWS));
                 yield isKnownBuild ? new BuildInput(buildId) : new UnknownBuild(buildId);
             }
-            case EDIT, INDEX, CELLS, MANIFEST, CHECKPOINT -> new None();
+            case EDIT, INDEX, CELLS, CODEBOOKS, MANIFEST, CHECKPOINT -> new None();
         };
     }
 

@@ -6,6 +6,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a build divides its subtrees into shards. That depends on where the rows were, so the catalog keeps it from before the first shard is
@@ -13,10 +14,12 @@ import org.gngtree.core.tree.UpperTree;
  *
  * @param encodedPlan {@link ShardPlan#toBytes} in Base64
  * @param builders the worker that has most rows of each shard; another one may build it
+ * @param inheritance null if all shards train their codebooks
  */
-public record ShardLayout(String encodedPlan, List<String> builders) {
+public record ShardLayout(
+        String encodedPlan, List<String> builders, @Nullable Inheritance inheritance) {
     public static ShardLayout fromPlan(ShardPlan plan, List<String> builders) {
-        return new ShardLayout(Base64.getEncoder().encodeToString(plan.toBytes()), List.copyOf(builders));
+        return new ShardLayout(Base64.getEncoder().encodeToString(plan.toBytes()), List.copyOf(builders), null);
     }
 
     /** Returns the plan of a build whose upper tree is {@code tree}. A build of a release before 0.5.0 has no layout. */
@@ -26,18 +29,24 @@ public record ShardLayout(String encodedPlan, List<String> builders) {
         if (layout == null && build.state().isFinal() && build.version() == null) {
             throw new ApiException(ErrorCode.CONFLICT, "build " + buildId + " has ended");
         }
-        return layout == null
-                ? ShardPlan.pack(tree, build.subtreeRowLimit())
-                : ShardPlan.fromBytes(tree, Base64.getDecoder().decode(layout.encodedPlan));
+        return layout == null ? ShardPlan.pack(tree, build.subtreeRowLimit()) : layout.decodePlan(tree);
     }
 
-    /** Records the layout of a running build, unless it has one. */
-    public record SaveShardLayout(long buildId, ShardLayout layout) implements Command {
+    public ShardPlan decodePlan(UpperTree tree) {
+        return ShardPlan.fromBytes(tree, Base64.getDecoder().decode(encodedPlan));
+    }
+
+    /** Records the layout of a running build, unless it has one. {@code codebooks} is the file of its inheritance. */
+    public record SaveShardLayout(
+            long buildId, ShardLayout layout, @Nullable Blob codebooks) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             BuildCommands.requireActiveBuild(editor, buildId);
             if (!editor.getBase().shardLayouts().containsKey(buildId)) {
                 editor.putShardLayout(buildId, layout);
+                if (codebooks != null) {
+                    editor.putBlob(codebooks);
+                }
             }
             return 0;
         }

@@ -96,7 +96,7 @@ public final class ShardConverter {
             String indexName = key.getIndexName(shardIndex);
             try (ShardFiles files = new ShardFiles(store, build, indexName)) {
                 files.createCacheFiles(subtrees, expectedBytes, 0);
-                files.writeFiles(file, subtrees, ColumnEncoder.NONE, node.memory());
+                files.writeFiles(file, subtrees, ColumnEncoder.NONE, null, node.memory());
                 Blob index = file.commitAs(indexName);
                 files.commitCacheFiles();
                 return index;

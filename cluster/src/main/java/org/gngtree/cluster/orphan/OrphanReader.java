@@ -34,7 +34,7 @@ final class OrphanReader {
             case CHUNK, PARTIAL -> readChunk(ChunkFile.open(source, name), firstRow);
             case LABELS -> readColumns(new ColumnFile(source, name), firstRow);
             case ROWS -> readRowFile(source, name, firstRow);
-            case EDIT, INDEX, CELLS, SHARD, MANIFEST, CHECKPOINT -> throw createRefusal(name);
+            case EDIT, INDEX, CELLS, CODEBOOKS, SHARD, MANIFEST, CHECKPOINT -> throw createRefusal(name);
         };
     }
 

@@ -91,6 +91,14 @@ public final class BlobReplicator {
         return new Replication(blob.withReplicas(local), local, Set.of(), copysetNumber, copier).run();
     }
 
+    /** Returns the number of this worker's copyset that shares most workers with {@code replicas}, or the next one if it is not among them. */
+    int chooseIndexCopyset(List<String> replicas) {
+        Placement placement = getPlacements(node.getCatalog()).indexPlacement();
+        return replicas.contains(node.getName())
+                ? placement.findSequenceNumber(node.getName(), replicas).orElseGet(sequenceNumber::getAndIncrement)
+                : sequenceNumber.getAndIncrement();
+    }
+
     /** Adds replicas to {@code blob}, whose present replicas are intact, avoiding {@code excludedWorkers}. */
     public Blob addReplicas(Blob blob, Set<String> excludedWorkers) {
         return new Replication(

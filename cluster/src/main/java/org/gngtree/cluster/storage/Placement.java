@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -136,6 +137,26 @@ public final class Placement {
     /** Returns {@code targets}, given in the order of their choice, in the order of failover. The peers of a copyset come first in turn. */
     List<String> orderTargets(List<String> targets, int sequenceNumber) {
         return sequenceNumber / permutations.size() % 2 == 0 ? targets : targets.reversed();
+    }
+
+    /** Returns the sequence number with which {@code builder} chooses most of {@code workers}, in their order if possible, or empty if none. */
+    OptionalInt findSequenceNumber(String builder, List<String> workers) {
+        OptionalInt best = OptionalInt.empty();
+        int bestScore = 0;
+        for (int sequenceNumber = 0; sequenceNumber < 2 * permutations.size(); sequenceNumber++) {
+            List<String> holders = new ArrayList<>(List.of(builder));
+            for (int index = 1; index < replicaCount; index++) {
+                chooseTarget(holders, sequenceNumber, _ -> true).ifPresent(holders::add);
+            }
+            List<String> targets = orderTargets(holders.subList(1, holders.size()), sequenceNumber);
+            int score = 2 * (int) targets.stream().filter(workers::contains).count()
+                    + (workers.size() > 1 && targets.indexOf(workers.get(1)) == 0 ? 1 : 0);
+            if (score > bestScore) {
+                best = OptionalInt.of(sequenceNumber);
+                bestScore = score;
+            }
+        }
+        return best;
     }
 
     /** Returns the zones of the members among {@code workers}. */

@@ -17,6 +17,7 @@ import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.PatchTransfer;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.ShardPlan;
@@ -39,6 +40,7 @@ public final class ShardBuilder {
             Workspaces workspaces,
             BlobStore store,
             BlobReplicator replicator,
+            PatchTransfer patches,
             Shuffle shuffle,
             BuildRecorder recorder,
             VersionLoader versionLoader) {
@@ -47,7 +49,7 @@ public final class ShardBuilder {
         this.store = store;
         this.shuffle = shuffle;
         this.recorder = recorder;
-        storerServices = new ShardStorer.Services(node, store, replicator, recorder, versionLoader);
+        storerServices = new ShardStorer.Services(node, store, replicator, patches, recorder, versionLoader);
         workspaces.registerHandler(ShardRequest.METHOD, this::handleRequest);
     }
 
@@ -64,6 +66,7 @@ public final class ShardBuilder {
             ShardPlan plan,
             int shardIndex,
             BitSet emptyPartitions,
+            @Nullable ParentShard parent,
             @Nullable Blob expectedBlob) {
         int[] treeNodeIds = plan.getTreeNodeIds(shardIndex);
         List<NodeSpec> specs =
@@ -79,6 +82,7 @@ public final class ShardBuilder {
                                 treeNodeIds,
                                 specs,
                                 emptyPartitions.toByteArray(),
+                                parent,
                                 expectedBlob));
     }
 

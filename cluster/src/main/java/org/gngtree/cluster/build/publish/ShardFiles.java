@@ -17,6 +17,7 @@ import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the index, row and cell file of a shard in one pass, because reading the rows in leaf order misses the processor's caches.
@@ -55,10 +56,15 @@ public final class ShardFiles implements AutoCloseable {
 
     /** Writes all files, and commits none. Waits until {@code memory} has room for the writer's buffers, since the rows fill the task's slot. */
     public ShardSummary writeFiles(
-            TemporaryFile indexFile, List<Subtree> subtrees, ColumnEncoder columnEncoder, MemoryBudget memory) {
+            TemporaryFile indexFile,
+            List<Subtree> subtrees,
+            ColumnEncoder columnEncoder,
+            @Nullable ParentShard parent,
+            MemoryBudget memory) {
         try (var _ = memory.reserveBytes(MemoryPool.SORTS, IndexWriter.estimateBufferBytes(subtrees))) {
             return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                ShardContent content = ShardContent.create(build.resolveIndexFormat(), subtrees, columnEncoder);
+                ShardContent trained = ShardContent.create(build.resolveIndexFormat(), subtrees, columnEncoder);
+                ShardContent content = parent == null ? trained : parent.keepCodebooks(trained);
                 RowSink rowSink = rowFile.openSink((stream, name) ->
                         RowFileWriter.createSink(stream, name, build.resolveRowFileFormat(), content));
                 RowSink cellSink = cellFile.openSink(

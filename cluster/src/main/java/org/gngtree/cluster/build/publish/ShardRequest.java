@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Asks a worker to build the shard with the subtrees {@code treeNodeIds}.
  *
  * @param emptyPartitions a bit for each partition that has no row of the shard
+ * @param parent null if the shard trains its codebooks
  * @param expectedBlob the file to reproduce on that worker alone; null for a new, replicated shard
  */
 record ShardRequest(
@@ -20,6 +21,7 @@ record ShardRequest(
         int[] treeNodeIds,
         List<NodeSpec> specs,
         byte[] emptyPartitions,
+        @Nullable ParentShard parent,
         @Nullable Blob expectedBlob)
         implements BuildJob.Request {
     static final RpcMethod<ShardRequest, ShardResult> METHOD = RpcMethod.define(

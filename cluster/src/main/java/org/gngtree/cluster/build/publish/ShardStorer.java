@@ -18,6 +18,7 @@ import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.FileImage;
 import org.gngtree.cluster.storage.PageCacheBudget;
+import org.gngtree.cluster.storage.PatchTransfer;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.frames.FrameEncoder;
 import org.gngtree.core.gng.NodeSpec;
@@ -71,7 +72,8 @@ final class ShardStorer implements AutoCloseable {
             throw new IllegalStateException("the rebuilt index file " + indexName + " differs from the original");
         }
         if (image != null) {
-            Objects.requireNonNull(imageReservation).forceResize(image.getSize());
+            // The estimate usually leaves room for a patch.
+            Objects.requireNonNull(imageReservation).forceResize(Math.max(expectedIndexBytes, image.getSize()));
             store.attachImage(indexName, image);
             replication = node.tasks().forkTask(() -> copyIndex(file.describeAs(indexName)));
             services.versionLoader.markBuiltShard(indexName);
@@ -115,7 +117,7 @@ final class ShardStorer implements AutoCloseable {
         return recordStep(
                 "Write",
                 () -> shardFiles.writeFiles(
-                        file, subtrees, new FrameEncoder(input.columns().columns()), node.memory()));
+                        file, subtrees, new FrameEncoder(input.columns().columns()), request.parent(), node.memory()));
     }
 
     private Blob commitFiles(TemporaryFile file) {
@@ -130,7 +132,12 @@ final class ShardStorer implements AutoCloseable {
     }
 
     private Blob copyIndex(Blob index) {
-        return recordStep("Replicate", () -> services.replicator.replicateLocalBlob(index));
+        Blob base = request.parent() == null ? null : request.parent().index();
+        return recordStep(
+                "Replicate",
+                () -> base == null
+                        ? services.replicator.replicateLocalBlob(index)
+                        : services.patches.replicateIndex(index, rowCount, base));
     }
 
     private <T> T recordStep(String step, Supplier<T> work) {
@@ -141,6 +148,7 @@ final class ShardStorer implements AutoCloseable {
             NodeContext node,
             BlobStore store,
             BlobReplicator replicator,
+            PatchTransfer patches,
             BuildRecorder recorder,
             VersionLoader versionLoader) {}
 }

@@ -16,6 +16,7 @@ import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.core.gng.RowGroups;
+import org.gngtree.core.shard.ShardAncestry;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.SubtreePlacement;
 import org.gngtree.core.tree.UpperTree;
@@ -40,7 +41,7 @@ public final class ShardPlanner {
 
     /** Returns the layout for the workers that accept tasks now, or throws if there are none. */
     public static ShardLayout createLayout(
-            NodeContext node, BuildInput input, UpperTree tree, RowAssignment assignment) {
+            NodeContext node, BuildInput input, UpperTree tree, RowAssignment assignment, ShardAncestry ancestry) {
         List<String> workers = node.peers().listTargetWorkers();
         if (workers.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
@@ -67,7 +68,7 @@ public final class ShardPlanner {
         for (int worker = 0; worker < workers.size(); worker++) {
             int[] ownNodeIds =
                     Arrays.copyOfRange(groups.getRowIndexes(), groups.getStart(worker), groups.getStart(worker + 1));
-            shards.addAll(ShardPlan.packSubtrees(tree, ownNodeIds, input.subtreeRowLimit()));
+            shards.addAll(ancestry.packSubtrees(ownNodeIds, input.subtreeRowLimit()));
             builders.addAll(Collections.nCopies(shards.size() - builders.size(), workers.get(worker)));
         }
         return ShardLayout.fromPlan(ShardPlan.fromShards(tree, shards), builders);

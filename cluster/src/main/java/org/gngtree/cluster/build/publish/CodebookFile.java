@@ -1,0 +1,36 @@
+package org.gngtree.cluster.build.publish;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.core.data.Buffers;
+
+/**
+ * The codebooks of all shards of one version. A kept codebook cannot be recomputed from the rows of a later version, so each version that
+ * keeps any has such a file of its predecessor. The catalog has its checksum.
+ *
+ * @param entries by shard index, {@link KeptCodebooks#toBytes}, or no bytes if no replica replied
+ */
+public record CodebookFile(List<byte[]> entries) {
+    private static final int VERSION_INITIAL = 1;
+
+    /** Layout: uint8 version, and each entry after its int32 size. */
+    byte[] toBytes() {
+        int size =
+                entries.stream().mapToInt(entry -> Integer.BYTES + entry.length).sum();
+        return Buffers.encodeVersioned(
+                VERSION_INITIAL,
+                size,
+                buffer -> entries.forEach(entry -> buffer.putInt(entry.length).put(entry)));
+    }
+
+    static CodebookFile fromBytes(byte[] bytes) {
+        ByteBuffer buffer = Buffers.wrapVersioned(bytes, "codebook file", VERSION_INITIAL);
+        List<byte[]> entries = new ArrayList<>();
+        while (buffer.hasRemaining()) {
+            entries.add(new byte[buffer.getInt()]);
+            buffer.get(entries.getLast());
+        }
+        return new CodebookFile(entries);
+    }
+}

@@ -1,0 +1,23 @@
+package org.gngtree.cluster.build.publish;
+
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.core.shard.KeptCodebooks;
+import org.gngtree.core.shard.ShardContent;
+import org.gngtree.core.shard.ShardSummary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a new shard takes from the shard of the previous version that had most of its rows.
+ *
+ * @param codebooks see {@link KeptCodebooks#toBytes}; an input of the task, equal in all its attempts
+ * @param index the parent's index file, which only saves network bytes; null if the catalog no longer lists it
+ * @param expectedSummary the {@link ShardSummary} of a shard that is rebuilt, which names its codebooks
+ */
+public record ParentShard(byte[] codebooks, @Nullable Blob index, byte @Nullable [] expectedSummary) {
+    ShardContent keepCodebooks(ShardContent trained) {
+        KeptCodebooks kept = KeptCodebooks.fromBytes(codebooks);
+        return expectedSummary == null
+                ? kept.replaceFitting(trained)
+                : kept.replaceAsIn(trained, ShardSummary.fromBytes(expectedSummary));
+    }
+}

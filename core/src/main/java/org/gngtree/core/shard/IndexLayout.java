@@ -1,0 +1,89 @@
+package org.gngtree.core.shard;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.gngtree.core.codes.CodeFrame;
+import org.gngtree.core.data.Buffers;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.gng.RowGroups;
+import org.gngtree.core.io.SectionReader;
+
+/**
+ * Where a file of {@link IndexFormat#RELOCATABLE} has the bytes that belong to single rows, in file order.
+ *
+ * @param dimension of the rows
+ */
+public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
+    /** Reads and verifies the nodes and the ids, but not the codes. */
+    public static IndexLayout readFrom(ByteSource source, String instanceId) throws IOException {
+        IndexDirectory directory = IndexDirectory.readFrom(source, instanceId);
+        int dimension = directory.summary().decodeSubtrees().getFirst().region().centre().length;
+        List<SubtreeFrames> subtrees = new ArrayList<>();
+        for (IndexDirectory.Entry entry : directory.entries()) {
+            subtrees.add(readSubtree(entry, source, dimension));
+        }
+        return new IndexLayout(dimension, subtrees);
+    }
+
+    /** Returns the segments of all subtrees. */
+    public List<Segment> listSegments() {
+        return subtrees.stream().flatMap(subtree -> subtree.segments.stream()).toList();
+    }
+
+    private static SubtreeFrames readSubtree(IndexDirectory.Entry entry, ByteSource source, int dimension)
+            throws IOException {
+        SectionReader reader = entry.tree().openReader(source);
+        IndexNode root = IndexNode.readFrom(Buffers.wrap(reader.readFrame()), dimension, 0);
+        Map<Long, int[]> rowsByPosition = new LinkedHashMap<>();
+        for (SegmentSpan span : SegmentSpan.divideNode(root).streamSegments().toList()) {
+            int[] codedRows = listCodedRows(span, Buffers.wrap(reader.readFrame()), dimension);
+            long position = reader.getPayloadPosition();
+            if (reader.skipFrame() == new CodeFrame(dimension, codedRows.length).getSize()) {
+                rowsByPosition.put(position, codedRows);
+            }
+        }
+        long idPosition = reader.getPayloadPosition();
+        IdColumn idColumn = new IdColumn(root, reader.readFrame());
+        List<Segment> segments = new ArrayList<>();
+        rowsByPosition.forEach((position, rows) -> {
+            long[] ids = new long[rows.length];
+            Arrays.setAll(ids, code -> idColumn.getId(rows[code]));
+            segments.add(new Segment(position, entry.codebook().key(), new CodeFrame(dimension, ids.length), ids));
+        });
+        return new SubtreeFrames(segments, root.rowCount(), idPosition, root.minId(), root.maxId());
+    }
+
+    private static int[] listCodedRows(SegmentSpan span, ByteBuffer leafBytes, int dimension) {
+        IntBuffer rows = IntBuffer.allocate(span.endRow() - span.firstRow());
+        for (IndexNode leaf : span.listLeaves()) {
+            if (leafBytes.get() == IndexSegment.EXACT_LEAF) {
+                ExactRows.readFrom(leafBytes, dimension, leaf.rowCount());
+            } else {
+                rows.put(RowGroups.createRange(leaf.firstRow(), leaf.rowCount()));
+            }
+        }
+        return Arrays.copyOf(rows.array(), rows.position());
+    }
+
+    /**
+     * The frames of one subtree.
+     *
+     * @param segments those that have codes and use the subtree's codebook
+     * @param idPosition of the payload of the {@link IdColumn}
+     */
+    public record SubtreeFrames(List<Segment> segments, int rowCount, long idPosition, long minId, long maxId) {}
+
+    /**
+     * The codes of one segment.
+     *
+     * @param position of the frame's payload
+     * @param ids by code index
+     */
+    public record Segment(long position, long codebookHash, CodeFrame frame, long[] ids) {}
+}

@@ -1,0 +1,61 @@
+# Sending index replicas only what they lack
+
+**Problem.** Once a rebuild reads its rows where they are, the two copies of each index file are 110 of its 130 to 150 network bytes per row. On one-core machines
+a byte that is sent and received costs [about 8 ns](data-movement.md) of that core. The replicas hold yesterday's codes of most of those rows.
+
+## Design
+
+1. **A shard has a parent.** The leader routes each subtree's centre through the old upper tree to an old shard, and packs a worker's subtrees by that shard.
+2. **It keeps the parent's codebooks** for each subtree whose median error is at most 1.15 times that under a newly trained one, with at least 93% of that one's variance in
+   the first 16 axes. Both are measured on 127 rows, so every build still trains a codebook, and a kept one cannot drift away over the nights.
+3. **It keeps the parent's copyset,** the one of the builder's four that shares most workers with it. Placement thus keeps all of its rules.
+4. **The builder encodes one patch** for both replicas. It has each row's number in the old file, in 19 bits for 500,000 rows, which also supplies its id.
+   Arrivals, nodes, block boxes and attributes are sent as they are.
+5. **A replica** transposes the old codes to one cache line per row, gathers them in the new order, and transposes them back. Unless the result has the blob's checksum, it copies the file.
+
+**The codebooks are a fixed input.** While the tree trains, the leader collects the previous version's into one replicated file, and commits it with the layout. Each
+task gets its parent's entry. Duplicates, a new leader and a repair therefore write equal bytes, whatever happens to the old version. The file has 17 KB per shard,
+and 780 bytes per further grid. A build keeps nothing if it would exceed a sixteenth of the leader's heap: 8,000 shards with a 2.2 GiB heap.
+
+| Rejected | Reason |
+|---|---|
+| A file of the version's own codebooks | It would be written at the commit: 70 MB three times from the leader at 2 billion rows, calculated. It is used to replace a lost file |
+| Reading the codebook from the parent's index file | A duplicate task that finds none would write other bytes under the same name |
+| Retraining only the subtrees with a deletion | The rows that trained a codebook may since have moved to any shard. Any deletion or removal of a file therefore ends all inheritance for one build |
+| A codebook and replicas per subtree | A probe fills tables per codebook, so a shard's subtrees share one. Only 65 to 90% of the rows keep their subtree, but most of the others stay in the shard |
+| Replicas that ask for missing ids | Each would hash the old ids, the most expensive step, and it takes a further round trip |
+
+## Cost of assembling
+
+One shard of 495,000 rows in k-d order, of which 11% are arrivals. CPU nanoseconds per row, the best of 15, at a load average of 40 to 80 on 32 cores.
+
+| Rows | File, B/row | Patch, B/row | Choosing codebooks | Encoding, once | Loading the base, per replica | Assembling, per replica |
+|---|--:|--:|--:|--:|--:|--:|
+| `manifold` | 55.2 | 10.4 | 14 | 67-79 | 28-31 | 57-66 |
+| `skewed` | 56.1 | 21.2 | 17 | 86 | 33 | 53 |
+
+On `manifold`, about 270 ns per row thus replace 90 bytes. At TLS's 3 ns per byte for both ends that is a tie, and at the 8 ns of real one-core machines it
+saves about 450 ns (calculated). Each replica also reads its old file, 56 bytes per row. That is a real trade-off, so the plan `codebooks: train` remains.
+
+## Nights
+
+Six workers, 2.4 million rows, 0.5% appended each night, no load, on loopback. Network bytes per row as the build reports them.
+
+| Rows | Build | Replication | All |
+|---|---|--:|--:|
+| `manifold` | First | 109.6 | 291.9 |
+| | Nights | 20.7, 17.6 | 40.8, 40.2 |
+| `skewed` | First | 110.6 | 290.0 |
+| | Nights | 52.3, 60.8, 71.0, 45.6 | 75.2, 85.5, 105.5, 60.8 |
+
+**`skewed` gains half as much.** A segment that is far tighter than its subtree has a grid of its own, which is fitted anew each night, so it is sent whole.
+
+**Failure.** The first packing gave each parent with 40% of a shard's rows a shard of its own. `WorkerLossTest` showed 390 shards after 362, for the same rows. The
+smallest groups are now joined until a worker has as many shards as plain packing would give it.
+
+## Not done
+
+- Attribute frames are sent whole, since their values are offsets from each segment's minimum.
+- A dataset with a deletion every day gains nothing. Storing the ids of each codebook's 2,048 training rows would limit the retraining to the codebooks that saw a deleted row.
+- A builder that lacks the parent's file, as after stealing a task, sends whole files.
+- A file and its codebooks can be lost together: [K360](K360-lost-codebooks.md).

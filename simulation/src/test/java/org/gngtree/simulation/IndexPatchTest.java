@@ -1,0 +1,321 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.ImportedFile;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.Inheritance;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.core.gng.TrainingVariant;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.KeptCodebooks;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.Machine;
+import org.gngtree.simulation.runtime.SimulatedDisk;
+import org.gngtree.simulation.runtime.SimulatedFile;
+import org.gngtree.simulation.workload.DatasetClient;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Nightly builds whose replicas assemble their index files from the previous version's. The file monitor compares all copies of each file. */
+class IndexPatchTest {
+    private static final int ROW_COUNT = 24_000;
+
+    private final ScriptedCluster scripted = new ScriptedCluster(NodeFactory.PRODUCTION, createShape(), 32);
+    private final SimulatedCluster cluster = scripted.cluster;
+
+    @Test
+    void replicasReceiveOnlyWhatTheyLackNightAfterNight() {
+        AtomicLong copiedBytes = new AtomicLong();
+        observeMessages((_, method, isReply, size) -> copiedBytes.addAndGet(method.equals("blob.read") ? size : 0));
+        runWithVersion(() -> {
+            List<Long> nightlyBytes = new ArrayList<>();
+            for (int night = 0; night < 3; night++) {
+                copiedBytes.set(0);
+                buildVersion(ExecutionPlan.Codebooks.KEEP);
+                nightlyBytes.add(copiedBytes.get());
+                assertThat(listBlobs(BlobKind.CODEBOOKS)).hasSize(1);
+            }
+
+            copiedBytes.set(0);
+            buildVersion(ExecutionPlan.Codebooks.TRAIN);
+            // These files are so small that their codebooks and nodes are a third of them.
+            assertThat(nightlyBytes).allMatch(bytes -> bytes < copiedBytes.get() - sumIndexBytes() / 3);
+            assertThat(listBlobs(BlobKind.CODEBOOKS)).isEmpty();
+            checkVersion();
+        });
+    }
+
+    /** The damage is unknown to the holders, and affects the builder's base or those of its replicas. */
+    @ParameterizedTest
+    @CsvSource({"lost, 1", "codes, 1", "footer, 1", "different, 1", "lost, 0", "footer, 0", "different, 0"})
+    void unusableBaseIsReplacedByACopy(String damage, int replicaIndex) {
+        runWithVersion(() -> {
+            List<Blob> bases = listBlobs(BlobKind.INDEX);
+            for (Blob base : bases) {
+                SimulatedDisk disk = cluster.getNode(base.replicas().get(replicaIndex))
+                        .getMachine()
+                        .getDisk();
+                SimulatedFile file = disk.getFiles().get(base.name());
+                switch (damage) {
+                    case "lost" -> disk.destroyFile(base.name());
+                    case "codes" ->
+                        IntStream.range(0, 64).forEach(index -> file.invertByte(file.getSize() / 2 + index));
+                    case "footer" -> file.invertByte(file.getSize() - 1);
+                    default -> file.replaceContents(readFile(bases.get((bases.indexOf(base) + 1) % bases.size())));
+                }
+            }
+
+            buildNight();
+
+            assertThat(listBlobs(BlobKind.INDEX))
+                    .allMatch(index ->
+                            index.replicas().stream().allMatch(worker -> cluster.hasIntactFile(worker, index.name())));
+            checkVersion();
+        });
+    }
+
+    /** The receiver of the first such message loses power, and starts again. */
+    @ParameterizedTest
+    @CsvSource({
+        "build.codebooks, false",
+        "build.codebooks, true",
+        "blob.fetch, false",
+        "build.shard, false",
+        "blob.assemble, false",
+        "blob.assemble, true",
+        "build.shard, true",
+        "version.load, true"
+    })
+    void buildSurvivesACrashInEachStep(String crashMethod, boolean crashesOnReply) {
+        runWithVersion(() -> {
+            scripted.importer.uploadCorrelatedRows(ROW_COUNT / 200);
+            CompletableFuture<SimulatedNode> victim = new CompletableFuture<>();
+            observeMessages((target, method, isReply, _) -> {
+                if (method.equals(crashMethod) && isReply == crashesOnReply) {
+                    victim.complete(target);
+                }
+            });
+            CompletableFuture<Void> crash = scripted.client.startTask(() -> {
+                SimulatedNode node = victim.join();
+                node.getMachine().cutPower();
+                scripted.client.sleep(Duration.ofSeconds(5));
+                cluster.startNode(node);
+            });
+
+            buildVersion(ExecutionPlan.Codebooks.KEEP);
+
+            crash.join();
+            checkVersion();
+        });
+    }
+
+    /** The version that trained the codebooks has been deleted by then. */
+    @ParameterizedTest
+    @EnumSource(names = {"INDEX", "MANIFEST", "CODEBOOKS"})
+    void lostIndexIsRebuiltWithItsKeptCodebooks(BlobKind alsoLostKind) {
+        runWithVersion(() -> {
+            Set<Long> firstHashes = listCodebookHashes(listBlobs(BlobKind.INDEX));
+            buildNight();
+            buildNight();
+            scripted.convergence.awaitStorage();
+            Blob index = listBlobs(BlobKind.INDEX).stream()
+                    .filter(blob -> firstHashes.containsAll(listCodebookHashes(List.of(blob))))
+                    .findFirst()
+                    .orElseThrow();
+
+            destroyFile(listBlobs(alsoLostKind).getLast());
+            if (alsoLostKind == BlobKind.CODEBOOKS) {
+                scripted.convergence.awaitStorage();
+            }
+            destroyFile(index);
+            restartNodes();
+
+            checkVersion();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K360: a kept codebook exists only in the index file and the codebook file")
+    void indexIsRebuiltAfterItsCodebooksAreLostWithIt() {
+        runWithVersion(() -> {
+            destroyIndexesWithTheirCodebooks();
+
+            checkVersion();
+        });
+    }
+
+    @Test
+    void nextBuildReplacesAVersionWhoseCodebooksAreLost() {
+        runWithVersion(() -> {
+            destroyIndexesWithTheirCodebooks();
+
+            buildNight();
+
+            checkVersion();
+        });
+    }
+
+    @Test
+    void noCodebookSurvivesTheRemovalOfAFile() {
+        runWithVersion(() -> {
+            ImportedFile file = scripted.dataset.getInput().getFiles().getFirst();
+            buildNight();
+            Set<Long> earlierHashes = listCodebookHashes(listBlobs(BlobKind.INDEX));
+            scripted.importer.removeFile(file);
+
+            buildVersion(ExecutionPlan.Codebooks.KEEP);
+
+            assertThat(listBlobs(BlobKind.CODEBOOKS)).isEmpty();
+            assertThat(listCodebookHashes(listBlobs(BlobKind.INDEX))).doesNotContainAnyElementsOf(earlierHashes);
+            checkVersion();
+        });
+    }
+
+    @Test
+    void noCodebookSurvivesADeletion() {
+        DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+        Supplier<@Nullable Inheritance> latestInheritance = () -> scenario.cluster
+                .getCommittedCatalog()
+                .shardLayouts()
+                .lastEntry()
+                .getValue()
+                .inheritance();
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p3");
+
+            scenario.buildVersion();
+            assertThat(latestInheritance.get()).isNull();
+
+            scenario.buildVersion();
+            assertThat(latestInheritance.get()).isNotNull();
+        });
+    }
+
+    private void runWithVersion(Runnable checks) {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadCorrelatedRows(ROW_COUNT / 70);
+            scripted.importer.uploadCorrelatedRows(ROW_COUNT);
+            new DatasetClient(cluster, scripted.dataset).setRetention(1);
+            buildVersion(ExecutionPlan.Codebooks.KEEP);
+            checks.run();
+        });
+    }
+
+    private void destroyIndexesWithTheirCodebooks() {
+        buildNight();
+        scripted.convergence.awaitStorage();
+        listBlobs(BlobKind.INDEX).forEach(this::destroyFile);
+        listBlobs(BlobKind.CODEBOOKS).forEach(this::destroyFile);
+        restartNodes();
+    }
+
+    private void restartNodes() {
+        cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        cluster.getNodes().forEach(cluster::startNode);
+    }
+
+    private void buildNight() {
+        scripted.importer.uploadCorrelatedRows(ROW_COUNT / 200);
+        buildVersion(ExecutionPlan.Codebooks.KEEP);
+    }
+
+    private void buildVersion(ExecutionPlan.Codebooks codebooks) {
+        long buildId = scripted.builds.submitBuild(
+                scripted.dataset, new BuildRequest(1L, null, 512, new ExecutionPlan(null, null, codebooks)));
+        assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+    }
+
+    /** Storage converges once every listed file has three intact replicas, and all others are deleted. */
+    private void checkVersion() {
+        scripted.convergence.awaitStorage();
+        assertThat(scripted.client
+                        .callWithRetries("verify", api -> api.verifyVersion(scripted.dataset.getName(), null))
+                        .valid())
+                .isTrue();
+    }
+
+    private List<Blob> listBlobs(BlobKind kind) {
+        return cluster.getCommittedCatalog().blobs().values().stream()
+                .filter(blob -> kind.matchesName(blob.name()))
+                .toList();
+    }
+
+    private long sumIndexBytes() {
+        return listBlobs(BlobKind.INDEX).stream().mapToLong(Blob::size).sum();
+    }
+
+    private Set<Long> listCodebookHashes(List<Blob> indexes) {
+        Set<Long> hashes = new HashSet<>();
+        for (Blob index : indexes) {
+            try {
+                KeptCodebooks.readFrom(new ArrayByteSource(readFile(index)), index.name())
+                        .candidates()
+                        .forEach(codebook -> hashes.add(codebook.getHash()));
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        }
+        return hashes;
+    }
+
+    private byte[] readFile(Blob blob) {
+        return scripted.listHolders(blob)
+                .getLast()
+                .getMachine()
+                .getDisk()
+                .getFiles()
+                .get(blob.name())
+                .getContents();
+    }
+
+    private void destroyFile(Blob blob) {
+        cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(blob.name()));
+    }
+
+    private void observeMessages(MessageObserver observer) {
+        cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                observer.observeMessage(target, method, reply, size);
+            }
+        });
+    }
+
+    private static ClusterShape createShape() {
+        ClusterSettings settings = ClusterSettings.createDefault(
+                        List.of("coordinator-0", "coordinator-1", "coordinator-2"), 6, 1L << 30)
+                .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60))
+                .withTrainingVariant(TrainingVariant.STABLE_MINIATURE);
+        return new ClusterShape(3, 6, 3, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+    }
+
+    @FunctionalInterface
+    private interface MessageObserver {
+        void observeMessage(SimulatedNode target, String method, boolean isReply, int size);
+    }
+}
