@@ -47,6 +47,8 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [filters](filters.md) | Semantics, gathering the matching codes, and the cost of attributes in builds and uploads |
 | | [index-format-2](index-format-2.md) | One planned format for attribute frames, streamed subtrees and kept codebooks |
 | | [candidate-lists](candidate-lists.md) | Votes in batches on one snapshot, the binary body, and audit digests |
+| | [routing-at-scale](routing-at-scale.md) | A compact router, and spreading a print over nodes |
+| | [print-interfaces](print-interfaces.md) | Concurrent batches in every client, and rotating endpoints |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | | [dataset-revisions](dataset-revisions.md) | Snapshots, and a revision that no answer goes below |
 | | [deletion](deletion.md) | Edit files, masks, and when a deletion is complete |

@@ -10,7 +10,8 @@ revisions, and leave twelve unrelated audit entries.
 | Question | Options | Choice and reason |
 |---|---|---|
 | Where are votes counted? | On each worker; where the hits are merged | Where they are merged. A worker does not know which of its hits are among a vector's k nearest, so its votes would not be exact. |
-| How is a large request searched? | One batch; batches of 256 on one snapshot | Batches, four at a time. The memory of a step stays that of a batch, and a batch's hits are released once they are votes. |
+| How is a large request searched? | One batch; batches of 256 on one snapshot | Batches, four or more at a time, [on other nodes](routing-at-scale.md#roofline-and-spreading). The memory of a step stays that of a batch, and a batch's hits are released once they are votes. |
+| Group values | From the column files of the final hits; from the frames of the index, with each reply | The column files, which every version has. Frames would save a round of calls, but the search does not report where a hit lies in its shard. |
 | Admission | Per batch; per request | Per request. A refusal of the eleventh batch would waste the other ten. |
 | Timeout | 30 s, like a query; 100 s | 100 s, because 10,000 vectors on one core can need over 30 s. Each call to a worker still has 30 s. |
 | Binary form | Raw floats with URL parameters; base64 in JSON; a JSON line before a `.fbin` file | The JSON line. URL parameters are limited to 8 KiB and are written to the audit log, so a filter on persons fits neither. Base64 puts 10,000 vectors of dimension 768 above 32 MiB. |

@@ -1,0 +1,47 @@
+# A print through every interface
+
+## Problem
+
+`gngtree query --file` sent one request per probe, the Python client sent one batch at a time, and `local query` never batched. All clients
+stayed on their first endpoint.
+
+## Measurements
+
+2,473,919 fingerprint descriptors with labels, on three workers and one coordinator that share eight cores with the client. Other jobs loaded those
+cores throughout, so wall times vary by 30% or more; the nodes' CPU time is steadier. The last column includes the new scan of index format 2.
+
+| Seconds, and the nodes' CPU seconds | 0.4.0 | Now |
+|---|---|---|
+| A print of 2,900 probes at k=10, Python, alternating | 3.10, 2.74, 2.58; CPU 8.9 | 0.82, 0.98, 0.97; CPU 4.8 |
+| Prepared HTTP bodies, six at a time | 1.29; CPU 9.2 | 0.79; CPU 4.1 |
+| Java; Python; a candidates request (medians of five) | | 0.77; 0.92; 0.96 |
+| `query --file`, less the 1.8 s that one probe takes | 15.9; CPU 43 | 1.36; CPU 4.3 |
+| k=100, Python | 5.0 | 1.7 |
+| k=1,000, Python | 21.5; CPU 54 | 8.7; CPU 30 |
+| A latent of 40 probes: HTTP, Python, Java, the command less one probe | 0.056, 0.056 | 0.057, 0.055, 0.073, 0.16 |
+
+The target was 1.3 times the fastest interface. HTTP, Java and Python meet it for a print, and Java is at the limit for a latent. The command misses it, at 1.2 to 1.8 times for a print: its new JVM
+spends 1.8 s of CPU on running and compiling the JSON code, on the workers' cores. The first compiler tier alone gave no clear gain.
+
+In a worker's profile, the receiving side takes 3% of a print at k=10. At k=1,000, serving the request with its labels and JSON takes 5%. The floor of both is
+therefore the worker's scan, and no binary answer format was built.
+
+## Each change by itself
+
+| Change | Result |
+|---|---|
+| Concurrent batches in Python | With 0.4.0's nodes, 2.0 s in sequence against 1.3 s for four prepared requests at a time |
+| Batches in `local query` | One thread: 23.6 and 17.5 s singly, 5.8 and 8.4 s batched, with equal answers. The machine was too loaded to measure eight threads. |
+| Concurrent batches divide a worker's threads | CPU 6.7 and 7.4 s before, 4.3 and 4.8 s after. Each batch had been cut into nine scans, and half of the time went into decoding the same codes for each. |
+| Batches of 64 queries skip the cheap class | Single queries beside prints: the median stayed near 43 ms, against 15 ms idle, and p95 fell from 139 ms to 104 and 133. The p95 of a worker's seed step fell from 20 to 13 ms. This is close to the noise. |
+| Ordering a batch's probes by their seed shard | **No gain;** removed. Ordering them by a k-d tree of the probes saved 13% of the CPU before the threads were divided, and was not built. |
+| Starting all of Python's batches at once, and repeating those of another version | Removed. A short first batch selects the version with less code. |
+
+With `benchmarks/run prints` on 4 million `manifold` rows, one print took 0.62 to 0.74 s, and 20 at once 7.4 to 9.7 s. Four prints 3 s apart, beside a rebuild of 4.3 s, took
+0.7 to 3.0 s.
+
+## Spreading queries
+
+Queries go to the endpoints in turn. Staying on one node had also kept a client's versions in order, because nodes learn of a commit at different times. The clients now
+repeat a query with `min_version` if its answer has an older version at the same revision. Sending `min_version` always would break a client after a restore.
+A failed endpoint is skipped for a minute, because a silent one costs each query that tries it 2 s. A client without retries stays on one endpoint.
