@@ -16,13 +16,14 @@ import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.simulation.cluster.ClusterShape;
-import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
@@ -37,6 +38,7 @@ class StableTrainingTest {
     private static final int ROW_COUNT = 12_000;
     private static final BuildRequest REQUEST = new BuildRequest(1L, null, 32);
 
+    private final List<MemoryBudget> budgets = new ArrayList<>();
     private final ScriptedCluster scripted = new ScriptedCluster(this::startNode, createShape());
     private final SimulatedCluster cluster = scripted.cluster;
     private final List<String> sentMethods = new ArrayList<>();
@@ -57,6 +59,35 @@ class StableTrainingTest {
                     .contains("build.train", "build.sample")
                     .doesNotContain("build.reduce.CountChildren");
         });
+    }
+
+    @Test
+    void workersRetainTheSampleForTheNextBuildUntilItsChunksAreGone() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(ROW_COUNT);
+            runBuild();
+            long firstBytes = sumRetainedBytes();
+            runBuild();
+            assertThat(sumRetainedBytes()).isPositive().isEqualTo(firstBytes);
+
+            scripted.importer.uploadDistinctRows(ROW_COUNT / 10);
+            runBuild();
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset, new BuildRequest(2L, null, 32)));
+            assertThat(sumRetainedBytes()).isGreaterThan(2 * firstBytes);
+        });
+        scripted.runUnchecked(() -> {
+            scripted.client.runWithRetries("delete", api -> api.deleteDataset(scripted.dataset.getName(), "delete"));
+            scripted.convergence.waitUntilResolved(
+                    "samples-are-freed", () -> sumRetainedBytes() == 0 ? null : "a sample is retained");
+        });
+    }
+
+    private long sumRetainedBytes() {
+        return budgets.stream()
+                .flatMap(budget -> budget.listUsage().stream())
+                .filter(usage -> usage.poolName().equals("sample_cache"))
+                .mapToLong(usage -> usage.reservedBytes())
+                .sum();
     }
 
     /** The first call of each method belongs to the root's wave, and the later one to the wave of its children. */
@@ -169,8 +200,11 @@ class StableTrainingTest {
                 runtime.transport().startListening(handler);
             }
         };
-        return NodeFactory.PRODUCTION.startNode(
+        ClusterNode node = new ClusterNode(
                 descriptor, settings, new NodeRuntime(runtime.scheduler(), transport, runtime.disk()), log);
+        budgets.add(node.getMemoryBudget());
+        node.start();
+        return node.getApi();
     }
 
     /** A subtree has at most 400 rows, and a reply 256. */

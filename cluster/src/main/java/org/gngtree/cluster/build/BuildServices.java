@@ -70,5 +70,6 @@ public final class BuildServices {
     /** Frees the memory and the scratch files of builds that have ended. */
     public void discardUnusedWorkspaces() {
         workspaces.discardUnusedWorkspaces();
+        levelTrainer.discardObsoleteSamples(node.getCatalog());
     }
 }

@@ -42,8 +42,10 @@ public enum MemoryPool {
     TRANSFERS(1.0 / 16, 16),
     /** Partitions that a worker sorts for the shuffle, samples that it encodes, and the buffers of its index writers. */
     SORTS(1.0 / 8, 16),
-    /** Tree node ids, samples and resident rows of builds, which can be recomputed. */
+    /** Samples and sorted rows of builds, which can be recomputed. */
     BUILD_CACHE(1.0 / 4, 0),
+    /** The training samples of earlier builds, which save the next one a disk read per sampled row. */
+    SAMPLE_CACHE(1.0 / 64, 0),
     /** The masks of recent filters, and dense copies of their matching codes. */
     FILTER_CACHE(1.0 / 8, 0),
     /** Decoded manifests and their routers, which can be read again from disk. It lies outside {@link #TOTAL_FRACTION}. */
@@ -68,7 +70,7 @@ public enum MemoryPool {
     /** The largest subtree that one worker builds. */
     public static final double SUBTREE_FRACTION = 1.0 / 16;
 
-    /** The part of {@link #BUILD_CACHE} that resident rows may take, which leaves room for tree node ids and samples. */
+    /** The part of {@link #BUILD_CACHE} that sorted rows may take. */
     public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
 
     /** Partially received messages, per traffic class. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.IndexWriter;
@@ -33,7 +34,8 @@ public final class BuildWarmUp {
         // Each build leaves the ids out of order for the next, as a shuffle does.
         RowBlock rows = drawRows(TREE_ROW_COUNT, 0);
         for (int seed = 0; seed < TREE_COUNT; seed++) {
-            TreeParameters parameters = new TreeParameters(seed, LEAF_SIZE);
+            TreeParameters parameters = new TreeParameters(
+                    seed, LEAF_SIZE, seed % 4 == 0 ? TrainingVariant.STABLE_MINIATURE : TrainingVariant.STABLE);
             SubtreeBuilder.build(
                     parameters, NodeSpec.createRoot(parameters, TREE_ROW_COUNT, 0, TREE_ROW_COUNT - 1), rows);
         }

@@ -76,6 +76,22 @@ class TreeDigestTest {
                 .isEqualTo("c9ab2307cf123dbf278ffa3c4a70db72b2f7c36bd9a157c87f3b8c2b5dcd7431");
     }
 
+    /** Release 0.4.0 gives the second digest, and later ones must reproduce it to repair its versions. */
+    @ParameterizedTest
+    @CsvSource({
+        "STABLE, 9f572c958072c7f6be969b7b8e275378d403776f1eac286b12c6032668490796",
+        "BATCHED, 3444089f6e0310b8916da570f1ccd0c017498a7d5e4db60a06c09d61b4e81e93"
+    })
+    void digestOfALargeInputEqualsTheRecordedValue(TrainingVariant variant, String expected) {
+        float[] values = new float[300_000 * 4];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = (Hashes.combine(1, index) >> 40) * 0x1p-23f;
+        }
+
+        assertThat(TreeFixtures.computeDigest(new TreeParameters(1, 1024, variant), RowBlock.wrap(4, 0, values)))
+                .isEqualTo(expected);
+    }
+
     /** A processor without the requested width runs its widest one, so only an upper bound on the name is asserted. */
     @ParameterizedTest
     @CsvSource({

@@ -7,6 +7,7 @@ import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.ReduceTree;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.core.shuffle.NodeStatistics;
 import org.gngtree.core.tree.Level;
@@ -19,13 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the steps of an {@link UpperTreeDriver} on the workers. It reads only the input chunks, so its jobs name no row files. */
 public final class LevelTrainer {
+    private final RetainedSamples retainedSamples;
     private final WaveRunner waves;
     private final ReduceTree<Integer, NodeStatistics> counter;
 
     public LevelTrainer(SourceFiles files, Workspaces workspaces, BuildRecorder recorder) {
-        SampleSource.registerHandler(files, workspaces);
+        retainedSamples = new RetainedSamples(files.node().memory());
+        SampleSource.registerHandler(files, retainedSamples, workspaces);
         waves = new WaveRunner(files.node(), workspaces, recorder);
         counter = new ReduceTree<>(files.node(), workspaces, recorder, new CountTask(files));
+    }
+
+    /** Frees the retained samples of the chunks that {@code catalog} no longer has. */
+    public void discardObsoleteSamples(Catalog catalog) {
+        retainedSamples.retainChunks(catalog.blobs()::containsKey);
     }
 
     /**

@@ -22,20 +22,24 @@ final class SampleSource {
     private static final int COPY_COUNT = 2;
 
     private final SourceFiles files;
+    private final RetainedSamples retained;
     private final NodeContext node;
 
-    private SampleSource(SourceFiles files) {
+    private SampleSource(SourceFiles files, RetainedSamples retained) {
+        this.retained = retained;
         this.files = files;
         this.node = files.node();
     }
 
-    static void registerHandler(SourceFiles files, Workspaces workspaces) {
-        workspaces.registerHandler(PULL, new SampleSource(files)::createReply);
+    static void registerHandler(SourceFiles files, RetainedSamples retained, Workspaces workspaces) {
+        workspaces.registerHandler(PULL, new SampleSource(files, retained)::createReply);
     }
 
     private ByteBuffer createReply(Workspace workspace, Request request) {
         SampleStore.WaveSamples samples = workspace
-                .getStageState(SampleStore.class, () -> new SampleStore(files, workspace.getInput()))
+                .getStageState(
+                        SampleStore.class,
+                        () -> new SampleStore(files, retained, request.getOwnerId(), workspace.getInput()))
                 .openWave(request.tasks.loadWave(workspace));
         samples.preloadSamples(request.sliceIndexes);
         // The first sample may still be loading for another request, and no memory is reserved meanwhile.

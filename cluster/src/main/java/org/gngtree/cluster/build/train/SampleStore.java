@@ -34,11 +34,15 @@ public final class SampleStore implements Workspace.StageState {
 
     private final SourceFiles files;
     private final NodeContext node;
+    private final RetainedSamples retained;
+    private final long buildId;
     private final BuildInput input;
     private final SliceCache<Optional<RowBlock>> hashSamples;
     private @Nullable WaveSamples latestWave;
 
-    SampleStore(SourceFiles files, BuildInput input) {
+    SampleStore(SourceFiles files, RetainedSamples retained, long buildId, BuildInput input) {
+        this.retained = retained;
+        this.buildId = buildId;
         this.files = files;
         this.node = files.node();
         this.input = input;
@@ -73,15 +77,23 @@ public final class SampleStore implements Workspace.StageState {
         return new SliceReader(files, input.partitions().get(sliceIndex), input.dimension());
     }
 
-    /** Returns the rows with {@code ids}, which are all of the hash sample of a slice, if the cache has room for them. */
-    private Optional<RowBlock> loadHashSample(int sliceIndex, long[] ids) {
+    /** Returns the part of {@code hashSample} in a slice, if it is retained or the cache has room for it. */
+    private Optional<RowBlock> loadHashSample(int sliceIndex, HashSample hashSample) {
+        SliceReader reader = openSlice(sliceIndex);
+        RetainedSamples.Key key = RetainedSamples.Key.create(reader.slice(), input.parameters());
+        Optional<RowBlock> retainedRows = retained.findRows(key, buildId);
+        if (retainedRows.isPresent()) {
+            return retainedRows;
+        }
+        long[] ids = reader.listSampledIds(hashSample);
         long byteCount = BuildSizing.estimateRowBytes(ids.length, input.dimension());
         if (!hashSamples.tryReserveBytes(byteCount)) {
             return Optional.empty();
         }
         try {
-            return hashSamples.putValue(
-                    sliceIndex, Optional.of(openSlice(sliceIndex).readRows(ids)));
+            RowBlock rows = reader.readRows(ids);
+            retained.offerRows(key, buildId, rows);
+            return hashSamples.putValue(sliceIndex, Optional.of(rows));
         } catch (RuntimeException error) {
             hashSamples.releaseBytes(byteCount);
             throw error;
@@ -119,8 +131,7 @@ public final class SampleStore implements Workspace.StageState {
         private SliceSample selectHashRows(int sliceIndex) {
             SliceReader reader = openSlice(sliceIndex);
             HashSample hashSample = new HashSample(input.parameters(), input.dimension());
-            Optional<RowBlock> cached = hashSamples.getValue(
-                    sliceIndex, () -> loadHashSample(sliceIndex, reader.listSampledIds(hashSample)));
+            Optional<RowBlock> cached = hashSamples.getValue(sliceIndex, () -> loadHashSample(sliceIndex, hashSample));
             if (cached.isPresent()) {
                 return new SliceSample(reader, cached.get().getIds(), findTasks(cached.get()), cached.get());
             }
