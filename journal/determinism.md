@@ -15,7 +15,7 @@ single-process build all give the same bits, and one digest comparison checks a 
 | SIMD width | A lane holds one centre and sums in dimension order, with fused multiply-add in the scalar code too. | Dimensions in lanes need a horizontal sum, whose order depends on the width. |
 | Ties between centres | The centre index replaces the five low mantissa bits of the distance, and one integer minimum decides. | A second pass to find the lane of the minimum. |
 | Row order in a subtree | Training and assignment ignore it; a leaf is sorted by id. | Sorting first and partitioning stably was slower: see [training-scheme.md](training-scheme.md). |
-| Who splits a node | The upper tree and the subtree builder share `GngState`, `Splitter`, `NodeSpec.createChild` and `TreeHash`. | |
+| Who splits a node | The upper tree and the subtree builder share `StableTrainer`, `BatchedTrainer`, `Splitter`, `NodeSpec.createChild` and `TreeHash`. | |
 | Library functions | Training uses only correctly rounded operations; a priority is distance / uniform, without a logarithm. | |
 
 ## The whole float32 range
@@ -48,7 +48,7 @@ deliberately constructed collisions of rows. A tree of one leaf has no splitter,
 | Test | Shows equal results for |
 |---|---|
 | `SimdKernelsTest` | each SIMD kernel and its scalar definition, at partial vector lengths |
-| `GngStateTest` | exchanged statistics in random merge order, and a gathered sample |
+| `BatchedTrainerTest` | a sample in pieces, a gathered sample and all rows |
 | `TreeDigestTest` | 1 to 64 partitions, shuffled rows and any subtree row limit; forked JVMs with 512, 256 and 128-bit and scalar kernels; one recorded digest |
 | `LocalBuilderTest` | 1 to 5 threads, resident and spilled input |
 
