@@ -97,7 +97,11 @@ public enum MemoryPool {
 
     /** Returns whether work can proceed without this pool, so that it never admits a reservation above its limit. */
     boolean isCache() {
-        return this == BUILD_CACHE || this == FILTER_CACHE || this == MANIFEST_CACHE || this == SHARD_CACHE;
+        return this == BUILD_CACHE
+                || this == SAMPLE_CACHE
+                || this == FILTER_CACHE
+                || this == MANIFEST_CACHE
+                || this == SHARD_CACHE;
     }
 
     /**

@@ -33,7 +33,7 @@ public final class LevelTrainer {
 
     /** Frees the retained samples of the chunks that {@code catalog} no longer has. */
     public void discardObsoleteSamples(Catalog catalog) {
-        retainedSamples.retainChunks(catalog.blobs()::containsKey);
+        retainedSamples.retainChunks(name -> catalog.blobs().containsKey(name));
     }
 
     /**
