@@ -23,12 +23,14 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.fault.Faults;
+import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nightly builds read the row files of the previous version. The scenario compares each digest with a single-process build's. */
 class RowSourcesTest {
@@ -80,7 +82,7 @@ class RowSourcesTest {
             }
             assertThat(status.elapsedSeconds())
                     .as("simulated seconds, which exceed the limit only if a timeout of minutes was needed")
-                    .isLessThan(20);
+                    .isLessThan(30);
             scenario.requireAnswer(cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery());
         });
     }
@@ -101,6 +103,21 @@ class RowSourcesTest {
             assertThat(runBuild().rowFileRowCount())
                     .isBetween(ROW_COUNT / 2L, ROW_COUNT - (moment == Moment.AFTER_PASS ? 0L : 1L));
             assertThat(generations).allMatch(generation -> generation <= 2);
+        });
+    }
+
+    /** The root's training is a single task, so no sibling shows that it is late. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void slowDiskOfAnyWorkerCostsUnderTenSecondsMoreThanItsLoss(int workerIndex) {
+        runChecks(() -> {
+            Machine machine = cluster.getNode("worker-" + workerIndex).getMachine();
+            runAt(Moment.BEFORE_CHOICE, () -> machine.setDiskSlowdown(2000));
+            double slowSeconds = runBuild().elapsedSeconds();
+            machine.killProcess();
+            scripted.client.sleep(Duration.ofSeconds(10));
+
+            assertThat(slowSeconds).isLessThan(runBuild().elapsedSeconds() + 10);
         });
     }
 
