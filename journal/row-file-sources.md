@@ -52,6 +52,30 @@ stops at the first level from which no lost subtree can be reached. At 5% routin
 into a scan and save the descent, about 0.8 s for a worker's 5M rows. That figure omits sending each lost shard's ids to every worker, which takes
 1,333 shards times 267 calls at 2B rows, and needs a surviving index. Routing needs no message, so it is the only method.
 
+## What a build no longer notices
+
+A build used to read one replica of every chunk, and so found a lost one within a night. It now reads only the sample, and the scrubber
+finds damage: it rereads every replica each six hours, also while builds queue. A test that deletes all replicas of a chunk showed the
+gap, because its build committed and nothing started the repair. A deleted file needs no read to be found, so each worker now compares its chunks
+with its directory when it is asked for its row files.
+
+## The cost of a loss
+
+`benchmarks/measure-worker-loss --rows 8000000` on 32 cores, with 21 workers in three zones and no queries. Workers are killed after half
+the time of the preceding build. Seconds in three alternating runs, measured:
+
+| Build | 0.4.0 | From row files |
+|---|--:|--:|
+| First | 9.4, 9.5, 8.9 | 8.9, 8.4, 8.6 |
+| No fault | 5.7, 5.1, 11.3 | 4.9, 8.8, 9.4 |
+| One worker (5%) killed | 13.4, 13.0, 6.3 | 3.1, 8.0, 5.5 |
+| One zone killed | 6.5, 6.3, 9.7 | 12.8, 12.1, and one build that ended before the kill |
+
+This disk stalls for up to 9 s about once per 15 GB written, which exceeds the differences.
+
+With one of six disks at 5 MB/s, a rebuild of 3M rows took 10 s, and 8 s with that worker dead (measured once, on a busy machine). In the simulation
+that took up to three minutes if the slow worker happened to train the root. Duplicating a task without siblings fixed that.
+
 ## Options that were rejected
 
 - **A substitute reads the same partition by id from the chunks' holders,** as a refill does. The partition list would never change. But this is the

@@ -82,7 +82,7 @@ class RowSourcesTest {
             }
             assertThat(status.elapsedSeconds())
                     .as("simulated seconds, which exceed the limit only if a timeout of minutes was needed")
-                    .isLessThan(30);
+                    .isLessThan(20);
             scenario.requireAnswer(cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery());
         });
     }
@@ -157,6 +157,24 @@ class RowSourcesTest {
             file.replaceContents(contents);
 
             assertThat(runNight().rowFileRowCount()).isZero();
+        });
+    }
+
+    /** A root within the subtree limit needs no sample, so the build reads no chunk. The first scrub starts after ten minutes. */
+    @Test
+    void buildRevealsDeletedChunksThatItDoesNotRead() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(20);
+            runBuild();
+            Blob chunk = scripted.findFirstChunk();
+            scenario.destroyFile(chunk.name());
+
+            assertThat(runBuild().rowFileRowCount()).isEqualTo(20);
+
+            scripted.client.sleep(Duration.ofMinutes(2));
+            assertThat(scripted.findFirstChunk().replicas())
+                    .hasSize(3)
+                    .allMatch(worker -> cluster.hasIntactFile(worker, chunk.name()));
         });
     }
 

@@ -318,6 +318,14 @@ public final class BlobStore {
         intactFiles.markDamaged(name, intactFiles.getGeneration(name), reason);
     }
 
+    /** Finds the files of {@code kind} that were deleted by another program, without reading any. */
+    public void markVanishedFiles(BlobKind kind) {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            intactFiles.markVanishedFiles(kind);
+            return true;
+        });
+    }
+
     /** Returns the names of the files on the disk, including the damaged ones. */
     public List<String> listBlobFiles() {
         return scheduler.runWork(Scheduler.WorkClass.DISK, intactFiles::scanDirectory);

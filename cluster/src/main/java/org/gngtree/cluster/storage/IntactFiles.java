@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -103,6 +104,14 @@ final class IntactFiles {
             }
         }
         return fileNames.stream().filter(BlobNames::isBlobName).toList();
+    }
+
+    /** Marks the listed files of {@code kind} that the directory lacks as damaged. */
+    void markVanishedFiles(BlobKind kind) throws IOException {
+        Map<String, Long> generations = new TreeMap<>();
+        getNames(kind).forEach(name -> generations.put(name, getGeneration(name)));
+        disk.listFiles().forEach(generations::remove);
+        generations.forEach((name, generation) -> markDamaged(name, generation, "it is not in the directory"));
     }
 
     /** Lists the durable file {@code name}, or throws if it has been deleted since the caller wrote or checked it. */

@@ -134,6 +134,10 @@ public final class SourceChooser {
     }
 
     private int[] listRowFiles(Request request) {
+        // The build may open no older chunk, and the next scrub can be hours away.
+        node.scheduler()
+                .startThread(() -> Tasks.tryAction(
+                        "Listing the chunks", () -> files.store().markVanishedFiles(BlobKind.CHUNK)));
         return files.store().listIntactNames(BlobKind.ROWS).stream()
                 .filter(name -> name.equals(request.version.getRowsName(BlobNames.getIndex(name))))
                 .mapToInt(BlobNames::getIndex)
