@@ -74,11 +74,6 @@ public final class SourcePlan {
         return partitionIndexes;
     }
 
-    /** Returns a number above all partition indexes. */
-    public int getIndexLimit() {
-        return partitionIndexes.isEmpty() ? 0 : partitionIndexes.getLast() + 1;
-    }
-
     /** Returns whether a partition is a slice of a row file, in which similar rows are adjacent. */
     public boolean isClustered(int index) {
         return version != null
@@ -120,11 +115,6 @@ public final class SourcePlan {
                 .filter(shardIndex -> !lostShards.get(shardIndex) && isSelected.test(holders.get(shardIndex)))
                 .boxed()
                 .toList();
-    }
-
-    /** Returns the number of rows in the row files that are read, including those that are no longer live. */
-    public long countRowFileRows() {
-        return version == null ? 0 : version.manifest().getRowCount() - lostRowCount;
     }
 
     RowFileSlice getRowFileSlice(int index) {
