@@ -39,7 +39,10 @@ final class TileReader implements AutoCloseable {
     /** The current probe's sum of table entries for each row, and then the stages. */
     MemorySegment buffer = MemorySegment.NULL;
 
-    private final byte[] page = new byte[RUN_BLOCK_COUNT * FULL_BLOCK_SIZE];
+    /** Keeps the JIT compiler from eliminating the reads of {@link #prefetchBlocks}. */
+int prefetchSink;
+
+private final byte[] page = new byte[RUN_BLOCK_COUNT * FULL_BLOCK_SIZE];
     private @Nullable CodeSegment segment;
     private long[] loadedSlices = {};
     private float[] positions = {};
@@ -120,7 +123,10 @@ final class TileReader implements AutoCloseable {
         for (int source = stage - stage % CodeSegment.GROUP_STAGE_COUNT; isPacked && source < stage; source++) {
             loadStage(source, slices);
         }
-        for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
+        if (!isPacked && stage > 0 && store instanceof ColumnStore.OnHeap heap) {
+prefetchBlocks(heap.columns()[stage], getSegment().getBlockSize(stage), slices & ~loadedSlices[stage]);
+}
+for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
             int block = Long.numberOfTrailingZeros(missing) / BLOCK_SLICE_COUNT;
             if (isPacked) {
                 ScanKernels.SELECTED.unpackBlock(buffer, getOffset(stage, block));
@@ -133,7 +139,21 @@ final class TileReader implements AutoCloseable {
         }
     }
 
-    private void loadHeapBlock(ColumnStore.OnHeap store, int stage, int block) {
+    /** Reads a byte of each cache line, so that the misses of scattered blocks overlap. Java has no prefetch instruction. */
+private void prefetchBlocks(byte[] columns, int blockSize, long slices) {
+int sum = 0;
+for (long remaining = slices; remaining != 0; ) {
+int block = Long.numberOfTrailingZeros(remaining) / BLOCK_SLICE_COUNT;
+remaining &= ~getSlicesOfBlock(block);
+int offset = (firstBlock + block) * blockSize;
+for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
+sum += columns[offset + column * BLOCK_ROW_COUNT];
+}
+}
+prefetchSink = sum;
+}
+
+private void loadHeapBlock(ColumnStore.OnHeap store, int stage, int block) {
         NibblePlanes planes = store.planes();
         if (stage == 0 && planes != null) {
             ScanKernels.SELECTED.joinBlock(planes, firstBlock + block, buffer, getOffset(stage, block));
