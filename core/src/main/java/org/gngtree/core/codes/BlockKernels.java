@@ -41,8 +41,8 @@ interface BlockKernels {
     /** Computes {@link #OUTPUT_COUNT} rotated columns from {@code firstOutput}, by fused multiply-add in axis order. */
     void rotateColumns(float[] weights, float[] columns, int firstAxis, int endAxis, int firstOutput, float[] rotated);
 
-    /** Stores, from {@code points[offset]} on, the 16 coordinates of stage 0 of each of the {@link #PROJECTED_ROW_COUNT} row-major {@code rows}. */
-    void projectRows(CodeBasis basis, float[] rows, float[] points, int offset);
+    /** Stores, from {@code points[offset]} on, the 16 coordinates of stage 0 of each of the {@link #PROJECTED_ROW_COUNT} rows at {@code rowOffsets}. */
+    void projectRows(CodeBasis basis, float[] values, int[] rowOffsets, float[] points, int offset);
 
     /** Stores one column's cells plus {@link #ROUNDING_BIAS}, and adds the squared distances from their centres to {@code squaredErrors}. */
     void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors);

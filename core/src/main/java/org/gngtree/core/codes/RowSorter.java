@@ -11,9 +11,11 @@ import org.gngtree.core.kernel.Hashes;
  * the same on every machine. Not thread-safe.
  */
 final class RowSorter {
-    private static final int VARIANCE_SAMPLE_ROW_COUNT = 32;
+    private static final int VARIANCE_SAMPLE_ROW_COUNT = 24;
 
+    /** Sums of differences from the first row, in which a large offset does not cancel the variance. */
     private final float[] sums = new float[STAGE_AXIS_COUNT];
+
     private final float[] squareSums = new float[STAGE_AXIS_COUNT];
 
     /** The coordinates of each row on the axes of stage 0. */
@@ -61,11 +63,13 @@ final class RowSorter {
         Arrays.fill(squareSums, 0);
         int sampleRowCount = Math.min(end - start, VARIANCE_SAMPLE_ROW_COUNT);
         int stride = (end - start) / sampleRowCount;
-        for (int index = 0; index < sampleRowCount; index++) {
+        int origin = (int) keys[start] * STAGE_AXIS_COUNT;
+        for (int index = 1; index < sampleRowCount; index++) {
             int offset = (int) keys[start + index * stride] * STAGE_AXIS_COUNT;
             for (int axis = 0; axis < STAGE_AXIS_COUNT; axis++) {
-                sums[axis] += points[offset + axis];
-                squareSums[axis] += points[offset + axis] * points[offset + axis];
+                float difference = points[offset + axis] - points[origin + axis];
+                sums[axis] += difference;
+                squareSums[axis] += difference * difference;
             }
         }
         int widestAxis = 0;
@@ -83,7 +87,7 @@ final class RowSorter {
     private void loadKeys(int start, int end, int axis) {
         for (int position = start; position < end; position++) {
             int row = (int) keys[position];
-            int bits = Float.floatToRawIntBits(points[row * STAGE_AXIS_COUNT + axis]);
+            int bits = Float.floatToIntBits(points[row * STAGE_AXIS_COUNT + axis]);
             // Inverting the magnitude of a negative value makes the bits ascend with the value. The shift keeps
             // differences of keys from overflowing.
             int sortableBits = bits ^ ((bits >> (Integer.SIZE - 1)) & Integer.MAX_VALUE);

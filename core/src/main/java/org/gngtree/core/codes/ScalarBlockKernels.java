@@ -36,7 +36,7 @@ final class ScalarBlockKernels implements BlockKernels {
     }
 
     @Override
-    public void projectRows(CodeBasis basis, float[] rows, float[] points, int offset) {
+    public void projectRows(CodeBasis basis, float[] values, int[] rowOffsets, float[] points, int offset) {
         Arrays.fill(points, offset, offset + PROJECTED_ROW_COUNT * CodeSegment.STAGE_AXIS_COUNT, 0);
         for (int row = 0; row < PROJECTED_ROW_COUNT; row++) {
             for (int axis = 0; axis < basis.getGroupEnd(0); axis++) {
@@ -44,7 +44,7 @@ final class ScalarBlockKernels implements BlockKernels {
                     int index = offset + row * CodeSegment.STAGE_AXIS_COUNT + output;
                     points[index] = Math.fma(
                             basis.weights[axis * GROUP_AXIS_COUNT + output],
-                            rows[row * basis.dimension + axis],
+                            values[rowOffsets[row] + axis],
                             points[index]);
                 }
             }

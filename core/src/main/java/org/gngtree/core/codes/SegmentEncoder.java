@@ -98,18 +98,30 @@ public final class SegmentEncoder {
         }
     }
 
-    /** Returns the indexes of {@code rows} in the order in which the next {@link #addRows} should receive them.  */
-    public int[] sortRows(RowBlock rows) {
-        int rowCount = rows.getRowCount();
-        float[] points = sorter.allocatePoints(rowCount);
-        float[] normalized = new float[BlockKernels.PROJECTED_ROW_COUNT * dimension];
-        for (int firstRow = 0; firstRow < rowCount; firstRow += BlockKernels.PROJECTED_ROW_COUNT) {
-            for (int row = firstRow; row < Math.min(rowCount, firstRow + BlockKernels.PROJECTED_ROW_COUNT); row++) {
-                normalizeRow(rows, row, normalized, row - firstRow);
+    /** Returns the {@code rowIndexes} of {@code rows} in the order in which the next {@link #addRows} should receive them. */
+    public int[] sortRows(RowBlock rows, int[] rowIndexes) {
+        float[] points = sorter.allocatePoints(rowIndexes.length);
+        int[] rowOffsets = new int[BlockKernels.PROJECTED_ROW_COUNT];
+        for (int start = 0; start < rowIndexes.length; start += rowOffsets.length) {
+            if (start % Kernels.PREFETCH_ROW_COUNT == 0) {
+                Kernels.prefetchRows(
+                        rows.getValues(),
+                        dimension,
+                        rowIndexes,
+                        start,
+                        Math.min(rowIndexes.length, start + Kernels.PREFETCH_ROW_COUNT));
             }
-            KERNELS.projectRows(segment.basis, normalized, points, firstRow * STAGE_AXIS_COUNT);
+            for (int index = 0; index < rowOffsets.length; index++) {
+                rowOffsets[index] = rowIndexes[Math.min(rowIndexes.length - 1, start + index)] * dimension;
+            }
+            // The rows are not normalized, since an overflow only worsens their order.
+            KERNELS.projectRows(segment.basis, rows.getValues(), rowOffsets, points, start * STAGE_AXIS_COUNT);
         }
-        return sorter.sortRows(rowCount, addedRowCount);
+        int[] order = sorter.sortRows(rowIndexes.length, addedRowCount);
+        for (int position = 0; position < order.length; position++) {
+            order[position] = rowIndexes[order[position]];
+        }
+        return order;
     }
 
     /** Returns the segment, which is complete once all of its rows have been added. */
@@ -161,15 +173,12 @@ public final class SegmentEncoder {
     }
 
     private void loadRow(RowBlock rows, int row, int lane) {
-        normalizeRow(rows, row, normalizedRows, lane);
-    }
 
-    private void normalizeRow(RowBlock rows, int row, float[] target, int targetRow) {
         if (isExactInFloat32) {
             KERNELS.normalizeRow(
-                    segment.normalization, rows.getValues(), row * dimension, target, targetRow * dimension);
+                    segment.normalization, rows.getValues(), row * dimension, normalizedRows, lane * dimension);
         } else {
-            segment.normalization.normalizeRow(rows.getValues(), row * dimension, target, targetRow * dimension);
+            segment.normalization.normalizeRow(rows.getValues(), row * dimension, normalizedRows, lane * dimension);
         }
     }
 

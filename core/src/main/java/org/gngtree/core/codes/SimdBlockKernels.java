@@ -129,8 +129,7 @@ final class SimdBlockKernels implements BlockKernels {
     }
 
     @Override
-    public void projectRows(CodeBasis basis, float[] rows, float[] points, int offset) {
-        int dimension = basis.dimension;
+    public void projectRows(CodeBasis basis, float[] values, int[] rowOffsets, float[] points, int offset) {
         int axisCount = basis.getGroupEnd(0);
         for (int output = 0; output < CodeSegment.STAGE_AXIS_COUNT; output += LANE_COUNT) {
             FloatVector sum0 = FloatVector.zero(FLOATS);
@@ -143,14 +142,14 @@ final class SimdBlockKernels implements BlockKernels {
             FloatVector sum7 = sum0;
             for (int axis = 0; axis < axisCount; axis++) {
                 FloatVector weights = FloatVector.fromArray(FLOATS, basis.weights, axis * GROUP_AXIS_COUNT + output);
-                sum0 = weights.fma(FloatVector.broadcast(FLOATS, rows[axis]), sum0);
-                sum1 = weights.fma(FloatVector.broadcast(FLOATS, rows[dimension + axis]), sum1);
-                sum2 = weights.fma(FloatVector.broadcast(FLOATS, rows[2 * dimension + axis]), sum2);
-                sum3 = weights.fma(FloatVector.broadcast(FLOATS, rows[3 * dimension + axis]), sum3);
-                sum4 = weights.fma(FloatVector.broadcast(FLOATS, rows[4 * dimension + axis]), sum4);
-                sum5 = weights.fma(FloatVector.broadcast(FLOATS, rows[5 * dimension + axis]), sum5);
-                sum6 = weights.fma(FloatVector.broadcast(FLOATS, rows[6 * dimension + axis]), sum6);
-                sum7 = weights.fma(FloatVector.broadcast(FLOATS, rows[7 * dimension + axis]), sum7);
+                sum0 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[0] + axis]), sum0);
+                sum1 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[1] + axis]), sum1);
+                sum2 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[2] + axis]), sum2);
+                sum3 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[3] + axis]), sum3);
+                sum4 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[4] + axis]), sum4);
+                sum5 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[5] + axis]), sum5);
+                sum6 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[6] + axis]), sum6);
+                sum7 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[7] + axis]), sum7);
             }
             sum0.intoArray(points, offset + output);
             sum1.intoArray(points, offset + output + CodeSegment.STAGE_AXIS_COUNT);

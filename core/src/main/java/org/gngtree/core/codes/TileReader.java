@@ -40,9 +40,9 @@ final class TileReader implements AutoCloseable {
     MemorySegment buffer = MemorySegment.NULL;
 
     /** Keeps the JIT compiler from eliminating the reads of {@link #prefetchBlocks}. */
-int prefetchSink;
+    int prefetchSink;
 
-private final byte[] page = new byte[RUN_BLOCK_COUNT * FULL_BLOCK_SIZE];
+    private final byte[] page = new byte[RUN_BLOCK_COUNT * FULL_BLOCK_SIZE];
     private @Nullable CodeSegment segment;
     private long[] loadedSlices = {};
     private float[] positions = {};
@@ -124,9 +124,9 @@ private final byte[] page = new byte[RUN_BLOCK_COUNT * FULL_BLOCK_SIZE];
             loadStage(source, slices);
         }
         if (!isPacked && stage > 0 && store instanceof ColumnStore.OnHeap heap) {
-prefetchBlocks(heap.columns()[stage], getSegment().getBlockSize(stage), slices & ~loadedSlices[stage]);
-}
-for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
+            prefetchBlocks(heap.columns()[stage], getSegment().getBlockSize(stage), slices & ~loadedSlices[stage]);
+        }
+        for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
             int block = Long.numberOfTrailingZeros(missing) / BLOCK_SLICE_COUNT;
             if (isPacked) {
                 ScanKernels.SELECTED.unpackBlock(buffer, getOffset(stage, block));
@@ -140,20 +140,20 @@ for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loa
     }
 
     /** Reads a byte of each cache line, so that the misses of scattered blocks overlap. Java has no prefetch instruction. */
-private void prefetchBlocks(byte[] columns, int blockSize, long slices) {
-int sum = 0;
-for (long remaining = slices; remaining != 0; ) {
-int block = Long.numberOfTrailingZeros(remaining) / BLOCK_SLICE_COUNT;
-remaining &= ~getSlicesOfBlock(block);
-int offset = (firstBlock + block) * blockSize;
-for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
-sum += columns[offset + column * BLOCK_ROW_COUNT];
-}
-}
-prefetchSink = sum;
-}
+    private void prefetchBlocks(byte[] columns, int blockSize, long slices) {
+        int sum = 0;
+        for (long remaining = slices; remaining != 0; ) {
+            int block = Long.numberOfTrailingZeros(remaining) / BLOCK_SLICE_COUNT;
+            remaining &= ~getSlicesOfBlock(block);
+            int offset = (firstBlock + block) * blockSize;
+            for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
+                sum += columns[offset + column * BLOCK_ROW_COUNT];
+            }
+        }
+        prefetchSink = sum;
+    }
 
-private void loadHeapBlock(ColumnStore.OnHeap store, int stage, int block) {
+    private void loadHeapBlock(ColumnStore.OnHeap store, int stage, int block) {
         NibblePlanes planes = store.planes();
         if (stage == 0 && planes != null) {
             ScanKernels.SELECTED.joinBlock(planes, firstBlock + block, buffer, getOffset(stage, block));

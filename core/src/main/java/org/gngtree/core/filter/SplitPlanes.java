@@ -81,6 +81,13 @@ public final class SplitPlanes {
         return separations[getRowOffset(Math.max(child, sibling)) + Math.min(child, sibling)];
     }
 
+    private void copySeparations(int child, double[] destination) {
+        System.arraycopy(separations, getRowOffset(child), destination, 0, child + 1);
+        for (int other = child + 1, index = getRowOffset(other) + child; other < childCount; index += ++other) {
+            destination[other] = separations[index];
+        }
+    }
+
     private double[] measureCentres(float[] vector) {
         double[] distances = new double[childCount];
         for (int child = 0; child < childCount; child++) {
@@ -99,6 +106,8 @@ public final class SplitPlanes {
         private final double[] parentShifts = new double[childCount];
 
         private final double[] shifts = new double[childCount];
+        private final double[] childSeparations = new double[childCount];
+        private final double[] siblingSeparations = new double[childCount];
 
         /** @param parent contains all rows of the node, and has the origin {@code vector} */
         public ChildBounds(float[] vector, Halfspace parent) {
@@ -135,6 +144,7 @@ public final class SplitPlanes {
         /** Returns a half-space that contains the rows of {@code child}. It stops improving at the squared distance {@code limit}. */
         public Halfspace computeHalfspace(int child, double limit) {
             System.arraycopy(parentShifts, 0, shifts, 0, childCount);
+            copySeparations(child, childSeparations);
             double[] normal = parent.normal().clone();
             double squaredLength = parent.squaredLength();
             double offset = parent.offset();
@@ -187,10 +197,9 @@ public final class SplitPlanes {
             int farthest = -1;
             for (int sibling = 0; sibling < childCount; sibling++) {
                 double excess = childDistance - distances[sibling] - shifts[sibling];
-                double separation = excess > 0 ? getSeparation(child, sibling) : 0;
-                double violation = separation > 0 ? excess * excess / separation : 0;
-                if (violation > maxViolation) {
-                    maxViolation = violation;
+                double separation = childSeparations[sibling];
+                if (excess * Math.abs(excess) > maxViolation * separation && separation > 0) {
+                    maxViolation = excess * excess / separation;
                     farthest = sibling;
                 }
             }
@@ -203,9 +212,10 @@ public final class SplitPlanes {
                         + planeWeight
                                 * ((double) centres[child * dimension + axis] - centres[sibling * dimension + axis]);
             }
+            copySeparations(sibling, siblingSeparations);
             for (int other = 0; other < childCount; other++) {
                 shifts[other] = keptWeight * shifts[other]
-                        + planeWeight * (getSeparation(child, other) - getSeparation(sibling, other));
+                        + planeWeight * (childSeparations[other] - siblingSeparations[other]);
             }
         }
 

@@ -34,7 +34,7 @@ final class IndexSubtreeWriter {
     private final Codebook codebook;
     private final RowSink leafSink;
     private final RowBlock leafRows;
-    private final RowBlock sortedRows;
+    private final long[] ids;
     private Region region;
     private long rowChecksum;
 
@@ -48,7 +48,7 @@ final class IndexSubtreeWriter {
         rowOrder = format == IndexFormat.MONOLITHIC
                 ? subtree.rowOrder()
                 : subtree.rowOrder().clone();
-        sortedRows = new RowBlock(subtree.rows().getDimension(), 0);
+        ids = new long[subtree.root().rowCount()];
         root = convertNode(subtree.root());
         span = SegmentSpan.divideNode(root);
     }
@@ -60,13 +60,14 @@ final class IndexSubtreeWriter {
     SubtreeSummary writeFrames(SectionWriter writer) throws IOException {
         writer.writeFrame(root.toBytes());
         if (format == IndexFormat.MONOLITHIC) {
-            writeIds(writer);
+            Arrays.setAll(ids, row -> subtree.rows().getId(rowOrder[row]));
+            writer.writeFrame(IdColumn.encodeIds(root, ids).getBytes());
         }
         for (SegmentSpan segment : span.streamSegments().toList()) {
             writeSegment(segment, writer);
         }
         if (format != IndexFormat.MONOLITHIC) {
-            writeIds(writer);
+            writer.writeFrame(IdColumn.encodeIds(root, ids).getBytes());
         }
         writer.writeFrame(encodeBall(region));
         List<TreeNode> leaves = subtree.root().getLeaves();
@@ -80,20 +81,14 @@ final class IndexSubtreeWriter {
                 format == IndexFormat.MONOLITHIC ? 0 : codebook.getHash());
     }
 
-    /** Encodes the attributes in the row order that {@link #writeFrames} chose. */
-    SubtreeColumns encodeColumns(ColumnEncoder encoder) throws IOException {
-        return encoder.encodeColumns(subtree.rows(), rowOrder, span.computeSegmentEnds());
-    }
-
-    private void writeIds(SectionWriter writer) throws IOException {
-        long[] ids = new long[root.rowCount()];
-        Arrays.setAll(ids, row -> subtree.rows().getId(rowOrder[row]));
-        writer.writeFrame(IdColumn.encodeIds(root, ids).getBytes());
-    }
-
     /** Returns the {@link RowChecksum} of the rows that {@link #writeFrames} wrote. */
     long getRowChecksum() {
         return rowChecksum;
+    }
+
+    /** Encodes the attributes in the row order that {@link #writeFrames} chose. */
+    SubtreeColumns encodeColumns(ColumnEncoder encoder) throws IOException {
+        return encoder.encodeColumns(subtree.rows(), rowOrder, span.computeSegmentEnds());
     }
 
     /**
@@ -136,25 +131,22 @@ final class IndexSubtreeWriter {
     /** Passes the rows of {@code leaf} to all consumers. {@code encoder} is null if the leaf is stored exactly, and so stays in id order. */
     private void addLeaf(IndexNode leaf, @Nullable SegmentEncoder encoder) throws IOException {
         leafRows.clear();
-        Kernels.gatherRows(subtree.rows(), subtree.rowOrder(), leaf.firstRow(), leaf.getEndRow(), leafRows);
-        RowBlock rows = encoder == null || format == IndexFormat.MONOLITHIC
-                ? leafRows
-                : reorderLeaf(leaf, encoder.sortRows(leafRows));
-        region = region.extendBall(rows);
-        rowChecksum += RowChecksum.sumRows(rows);
-        leafSink.addRows(rows);
+        if (encoder == null || format == IndexFormat.MONOLITHIC) {
+            Kernels.gatherRows(subtree.rows(), rowOrder, leaf.firstRow(), leaf.getEndRow(), leafRows);
+        } else {
+            // Sorting has loaded the rows into the cache.
+            int[] sortedRows =
+                    encoder.sortRows(subtree.rows(), Arrays.copyOfRange(rowOrder, leaf.firstRow(), leaf.getEndRow()));
+            System.arraycopy(sortedRows, 0, rowOrder, leaf.firstRow(), sortedRows.length);
+            leafRows.addRows(subtree.rows(), sortedRows, 0, sortedRows.length);
+        }
+        System.arraycopy(leafRows.getIds(), 0, ids, leaf.firstRow(), leaf.rowCount());
+        region = region.extendBall(leafRows);
+        rowChecksum += RowChecksum.sumRows(leafRows);
+        leafSink.addRows(leafRows);
         if (encoder != null) {
-            encoder.addRows(rows);
+            encoder.addRows(leafRows);
         }
-    }
-
-    private RowBlock reorderLeaf(IndexNode leaf, int[] order) {
-        for (int position = 0; position < order.length; position++) {
-            rowOrder[leaf.firstRow() + position] = subtree.rowOrder()[leaf.firstRow() + order[position]];
-        }
-        sortedRows.clear();
-        sortedRows.addRows(leafRows, order, 0, order.length);
-        return sortedRows;
     }
 
     private static byte[] encodeBall(Region region) {

@@ -24,6 +24,9 @@ public final class IndexWriter {
     /** The row order and the ids of a subtree, and the ids of the row file. */
     private static final int ORDER_BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
 
+    /** The 16 coordinates, the key and the indexes of a row of the leaf that is being sorted. */
+    private static final int SORT_BYTES_PER_ROW = 80;
+
     /** A segment's codes and their frame, each of at most one byte per value. */
     private static final int ENCODED_BYTES_PER_VALUE = 2;
 
@@ -38,7 +41,7 @@ public final class IndexWriter {
         writer = new SectionWriter(output, FORMAT.createHeader(instanceId));
     }
 
-    /** Returns the memory that {@link #write} takes beside {@code subtrees}: two copies of a leaf or one of the basis sample, one encoded segment, and the row order. */
+    /** Returns the memory that {@link #write} takes beside {@code subtrees}: a copy of a leaf or of the basis sample, one encoded segment, and the row order. */
     public static long estimateBufferBytes(List<Subtree> subtrees) {
         int dimension = subtrees.getFirst().rows().getDimension();
         int rowCount =
@@ -48,11 +51,9 @@ public final class IndexWriter {
                 .mapToInt(TreeNode::rowCount)
                 .max()
                 .orElseThrow();
-        long copiedRowCount = Math.max(
-                2L * Math.min(maxLeafSize, CodeSegment.MAX_ROW_COUNT),
-                Math.min(rowCount, ShardContent.SAMPLE_ROW_COUNT));
+        long copiedRowCount = Math.max(maxLeafSize, Math.min(rowCount, ShardContent.SAMPLE_ROW_COUNT));
         long segmentRowCount = Math.min(rowCount, CodeSegment.MAX_ROW_COUNT);
-        return copiedRowCount * (Long.BYTES + (long) dimension * Float.BYTES)
+        return copiedRowCount * (SORT_BYTES_PER_ROW + Long.BYTES + (long) dimension * Float.BYTES)
                 + segmentRowCount * dimension * ENCODED_BYTES_PER_VALUE
                 + (long) rowCount * ORDER_BYTES_PER_ROW;
     }

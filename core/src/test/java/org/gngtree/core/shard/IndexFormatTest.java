@@ -52,6 +52,13 @@ class IndexFormatTest {
         assertThat(openFile(file).getFormat().hasColumns()).isFalse();
     }
 
+    /** A change of the encoder, the row order or the choice of grids needs a new format once this one is released. */
+    @Test
+    void formatTwoKeepsItsBytes() throws IOException {
+        byte[] file = writeFile(IndexFormat.RELOCATABLE, SUBTREES);
+        assertThat(Checksums.computeCrc(file, 0, file.length)).isEqualTo(984003254);
+    }
+
     @Test
     void columnsHaveTheRowOrderOfTheIndex() throws IOException {
         byte[] file = writeFile(IndexFormat.RELOCATABLE, SUBTREES);
