@@ -37,6 +37,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
 | | [search-speed](search-speed.md) | Splitting hyperplanes, and reading candidates last |
+| | [batch-scan](batch-scan.md) | Shared codebooks, aligned tiles, mapped rows, and why 8 times Faiss was missed |
 | | [codes](codes.md) | 6-bit codes in a PCA basis, their margins, and slower boxes |
 | | [batch-search](batch-search.md) | Searching by bounds in few rounds, and exact leaves of near-duplicates |
 | | [box-cells](box-cells.md) | Unreplicated cell files for boxes, and mapping them |
@@ -45,7 +46,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [processor-shares](processor-shares.md) | Sharing cores among searches and builds, and three causes of collapse |
 | | [row-masks](row-masks.md) | Excluding rows before they can tighten a bound |
 | | [filters](filters.md) | Semantics, gathering the matching codes, and the cost of attributes in builds and uploads |
-| | [index-format-2](index-format-2.md) | One planned format for attribute frames, streamed subtrees and kept codebooks |
+| | [index-format-2](index-format-2.md) | One format for attribute frames, streamed subtrees and kept codebooks |
 | | [candidate-lists](candidate-lists.md) | Votes in batches on one snapshot, the binary body, and audit digests |
 | | [routing-at-scale](routing-at-scale.md) | A compact router, and spreading a print over nodes |
 | | [print-interfaces](print-interfaces.md) | Concurrent batches in every client, and rotating endpoints |

@@ -1,5 +1,7 @@
 # Codes
 
+Index format 2 shares a normalization and a grid between segments; see [batch-scan](batch-scan.md).
+
 An index file is replicated and holds no rows, so its codes alone must reduce a query to a few dozen row reads. The 4-bit
 cells of 0.1.0 leave thousands. The budget is about 50 bytes per row at 64 dimensions.
 

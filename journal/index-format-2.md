@@ -30,12 +30,12 @@ key, position and size of each part. docs/file-formats.md has the bytes.
   empty codebook frame where an earlier subtree had the same codebook. That made a subtree's bytes depend on its file, so
   codebooks and columns became parts of their own, and the descriptor merged into the directory.
 - **The feature level of a build selects the format,** so a repeated task and a repair write the original bytes.
-- **Row order** is leaf order, and k-d order of the codes within a leaf, with ties by id. Leaves stay contiguous, so the tree
+- **Row order** is leaf order, and k-d order of the rotated rows within a leaf. Leaves stay contiguous, so the tree
   remains the index. Ids, codes, attributes, masks, row files and cell files share this order. `TreeHash` still takes a leaf's rows
   by id, so the verifier sorts them. The keys of row and cell files must cover the codebook hash, since the order depends on it.
 - **Bits per code** is 6 or 8. A scan prototype took 580, 670 and 340 microseconds per probe with 6 bits on real, `manifold`
-  and `skewed` rows, and 520, 640 and 230 with 8 bits, at 56 against 72 bytes per row. It ordered rows within nodes of 32,000;
-  6 bits in leaf order are untested. Start with 6: the field allows 8 without a format 3.
+  and `skewed` rows, and 520, 640 and 230 with 8 bits, at 56 against 72 bytes per row. Only 6 is implemented, and
+  the field allows 8 without a format 3. [batch-scan](batch-scan.md) has the measurements, and the segments that keep a grid of their own.
 - **The codebook is an input of the writer.** A build may train it or keep the previous version's. A row's code depends only on
   the row and the codebook, so a replica with yesterday's subtree needs the nodes, the ids and the arrivals, and checks the
   result against the blob's checksum. A kept codebook cannot be recomputed, so each version also stores its codebooks in one

@@ -1,0 +1,106 @@
+# The batch scan
+
+## Problem
+
+A print is 2,900 probes. On 2.47M real rows, release 0.4.0 was only 2.3 times as fast as Faiss' flat index at k = 10, and slower at
+k = 1,000. The targets were 8 times at k = 10 and 3 times at k = 100. A profile of batches of 256 had the scan kernels at 34%,
+tables and rotations at 13%, and split planes at 16%. Reading a row took two system calls, which were 44% of the time at k = 1,000.
+
+All times are measured thread CPU microseconds per probe on one core of a Zen 5 virtual machine with a load of 30 to 300, with
+cached rows. **Equal runs differed by up to 30%,** so variants alternated in one JVM where possible, and counts decided the rest.
+
+## Result
+
+The real rows in 32 subtrees and 6 shards, as a cluster divides them, without the network. Cells are the medians of three alternating
+rounds. Faiss 1.10 `IndexFlatL2` used OpenBLAS with AVX-512, in one batch of 1,024. The distances of all answers equalled those of 0.4.0.
+
+| | 0.4.0 | Now | Faiss | Faiss over now, by round |
+|---|--:|--:|--:|--:|
+| k = 10, 2,816 probes at once | 1,240, 1,060, 1,390 | 780, 710, 690 | 3,680, 4,040, 4,740 | 4.7, 5.7, 6.9 |
+| k = 10, batches of 256 | 1,290, 1,010, 1,420 | 840, 840, 850 | the same | 4.4, 4.8, 5.6 |
+| k = 100, batches of 256 | 2,360, 2,560, 2,570 | 1,980, 1,700, 1,690 | 3,860, 4,450, 5,380 | 1.9, 2.6, 3.2 |
+| k = 1,000, batches of 256 | 10,590, 10,730, 10,150 | 7,050, 6,490, 6,090 | 4,240, 5,260, 4,570 | 0.6, 0.8, 0.8 |
+
+**Both targets are missed,** and k = 1,000 is still slower than Faiss. There a probe decodes 25,000 rows, which with their offers is half
+of its scan, and reads 2,800.
+
+| Other queries, one run, medians | 0.4.0 | Now | Rows read before | Now |
+|---|--:|--:|--:|--:|
+| Real rows in subtrees of 17,000: k = 10 in batches of 256 | 1,610 | 1,010 | 23 | 31 |
+| The same, singly: k = 10; 100 | 4,520; 6,860 | 4,260; 6,700 | 24; 250 | 31; 321 |
+| 2M `manifold` rows: in batches | 1,050 | 560 | 20 | 22 |
+| The same, singly: k = 10; 100 | 1,890; 3,770 | 2,090; 3,730 | 20; 192 | 22; 213 |
+| 2M `skewed` rows: in batches | 340 | 280 | 38 | 81 |
+| The same, singly: k = 10; 100 | 490; 1,020 | 320; 850 | 34; 227 | 48; 269 |
+| 2M `duplicates`: in batches; singly | 28; 31 | 24; 32 | | |
+| AVX2, real rows: in batches; singly | 3,140; 6,190 | 2,270; 5,710 | | |
+
+Single `manifold` probes were between 6% faster and 11% slower in the last two comparisons. Boxes read cell files, as before: twelve
+comparisons at a load of 500 took 0.75 to 1.3 times as long, with a median of 1.0. **The price of a shared grid is more row reads,**
+which costs time where rows are not cached.
+
+## Roofline
+
+Per real probe at k = 10, 21,000 of 38,700 blocks pass their boxes, and 8,000, 2,000 and 600 reach the next three stages.
+
+| Term | Basis | Microseconds |
+|---|---|--:|
+| Lookups, by the hardware | 31,600 times 16 shuffles and 16 additions, on four pipes at about 4 GHz | 63 |
+| Lookups, in Java | `selectFrom` masks each index, and the best loop takes 5.2 ns per block and stage | 165 |
+| Lookups, in the scan | 8.5 ns; the disassembly has no spill or extra check, and its samples are spread over the loop | 270 |
+| Codes from memory | 120 MB per 512 probes, at the 5 GB/s that this machine gives a core | 47 |
+| Decoding, and reading rows | 950 rows at 70 ns, and 30 at 0.7 microseconds | 90 |
+
+Eight times Faiss is about 450. The last three rows alone take 410, so the target needs fewer lookups, and no option below gives them.
+A prototype without masks, checksums or other dimensions took 565 on the same day, with nearly the same counts.
+
+## What each change gains
+
+| Change | Gain by itself |
+|---|---|
+| A probe keeps its tables while the codebook stays, and passes are grouped by codebook | 74 table stages instead of 290 without the grouping; 0.4.0 filled up to four for each of 170 segments |
+| Scanning a copy of the tile in aligned native memory | 5.2 instead of 7.4 ns per block and stage, in a microbenchmark |
+| Tiles of 32 blocks | 5.1 ns, against 5.7 with 16 and 6.1 with 64 |
+| k-d order inside leaves | 4% fewer blocks in stage 0, and 9% fewer in stage 1 |
+| No planes inside a subtree that 8 tasks share | `manifold`: 560 instead of 990, for 15% more blocks; real: 1,020 instead of 1,320, for 3% more |
+| In a batch, one plane for a subtree below 65,536 rows | Planes fell from 11% of the samples to 1%, for 4% more blocks |
+| Groups of 512 probes per copy, instead of 128 of 256 | 650 instead of 690; 1,024 gained nothing more, and all 2,900 at once lost |
+| Mapping a row file of which a round needs a row per 512 KiB | Reads take 35 instead of 90 at k = 10, and 1,700 instead of 3,300 to 4,800 at k = 1,000 |
+| Candidates in primitive arrays | Their pruning took 10% of the samples at k = 1,000; not timed alone |
+| Testing nibbles only while they exclude most blocks | Within the noise: 4,660 against 4,870 for single `manifold` probes at k = 100 |
+| Touching the cache lines of scattered blocks before copying them | Single real probes: 4,990 instead of 5,620 |
+
+A sparse round keeps `pread`: the mapping costs a residency check per mebibyte and page faults, which few reads do not repay.
+
+## Which codebook
+
+A shard trains one codebook. The median error of 64 sampled codes, over the median distance between those rows, is by calculation 0.02 for
+normal rows with a fitted grid. A subtree of 8,192 rows above 0.03 gets another grid, and a segment above 0.06 stores its own, as in format 1. Real rows
+then have 30 codebooks in 11 shards and no segment grid. `skewed` has 67 in 9 shards, and 8% of its rows in segments with their own.
+
+The [margins](codes.md#proof-of-the-margins) never assumed that a grid fits: a row outside it falls into an unbounded cell and gets a
+large or infinite error. `CodeSoundnessTest` encodes every kind of input with a codebook of every other kind.
+
+## Cost in the build
+
+Writing the index, row and cell files of 250,000 rows took 453 instead of 415 ns per row on `manifold`, and 462 instead of 398 on
+`skewed`, in medians of 30 alternating runs. That is 5% to 8% of building and writing a subtree, and by calculation 2% to 3% of the
+1,900 ns of a rebuild in 0.4.0. Whole rebuilds were not compared. The first sorter normalized and copied each leaf twice, and cost 65 to 80 ns.
+
+## Failures and wrong guesses
+
+| Tried | Outcome |
+|---|---|
+| Expecting much from the k-d order | A leaf has 7.5 blocks, and three cuts hardly narrow a box of 16 axes |
+| Expecting a whole print in one scan to be best | The state of 2,900 probes comes from memory for each segment: no faster than batches of 256 |
+| A block in registers and a loop over probes | 7.0 ns, against 5.2 with the tables in registers |
+| Copying all blocks of a stage in order after two misses | 718 instead of 691 |
+| A vector loop to copy a block | Single real probes were 20% to 45% slower than in 0.4.0, until slices removed the bounds checks; `MemorySegment.copy` then replaced the loop |
+| More passes, nearest subtrees first; a larger seed | At most 10% fewer decoded rows, and no gain in time |
+| An exact bound in advance | Only 8% fewer blocks in stage 0, so measuring rows during the scan was not built |
+| 8, 6, 6 and 4 bits for the four stages | Calculated from the real rows' errors: about the same or larger, since the last stage's error grows fourfold |
+| Fitting step and curvature by least squares | 10% smaller errors in a model; not built |
+| Stricter limits for a shared grid on `skewed` | 79 reads instead of 81 at 0.035; 60 when the largest sampled error decides; 48 with no shared grid |
+| Transparent huge pages | 930 instead of 953 |
+
+Not tried: 8-bit codes, which the codebook's first byte allows; and multiplying shorts instead of lookups on AVX2.
