@@ -50,6 +50,16 @@ Six workers, 2.4 million rows, 0.5% appended each night, no load, on loopback. N
 
 **`skewed` gains half as much.** A segment that is far tighter than its subtree has a grid of its own, which is fitted anew each night, so it is sent whole.
 
+`run-nights` with 2 million `manifold` rows, six workers, 768 MiB heaps and the standard load, two nights per plan, in bytes per row from the kernel. The machine's load
+average was about 200, so the times say little, and about 40% of the rows changed their worker in the `keep` run. All compared answers equalled a scan.
+
+| Plan | Network | Read | Stored afterwards | Seconds | CPU ns/row |
+|---|---|---|---|---|---|
+| `keep` | 161, 145 | 267-300 | 1,263 | 5.9, 3.3 | 16,300-24,200 |
+| `train` | 189-196 | 182-195 | 1,262 | 2.2-4.3 | 15,000-19,400 |
+
+On loopback `keep` is thus no faster, and may be slower. It is the default for its bytes, which set the time on many small machines. Its time there is not measured yet.
+
 **Failure.** The first packing gave each parent with 40% of a shard's rows a shard of its own. `WorkerLossTest` showed 390 shards after 362, for the same rows. The
 smallest groups are now joined until a worker has as many shards as plain packing would give it.
 

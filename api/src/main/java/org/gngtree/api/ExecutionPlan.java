@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a build moves its data. Every plan produces the same tree. A null field selects the first constant of its type,
- * which is the fastest in the measurements of the journal entry that it names.
+ * which is the best in the measurements of the journal entry that it names.
  */
 @JsonIgnoreProperties({"training", "shuffle", "replication"}) // Stored in catalogs up to release 0.4.0.
 public record ExecutionPlan(
@@ -44,7 +44,7 @@ public record ExecutionPlan(
         KEEP,
 
         /**
-         * Every shard trains its own, and its index file is copied whole. That sends 80 more bytes per row of 64 dimensions, but each
+         * Every shard trains its own, and its index file is copied whole. That sends up to 90 more bytes per row of 64 dimensions, but each
          * replica reads no old index file. Use it where the network is much faster than the disks.
          */
         TRAIN
