@@ -1,5 +1,7 @@
 # K188: independent files of small integers were refused as reordered copies
 
+**Obsolete since 0.5.0,** in which [`--replace-by`](deletion.md#replacing-by-a-key) has replaced the overlap detection and its tests.
+
 **Found by** an independent model tester (imports). **Fixed.** A regression of [K5](K5-renamed-partial-copy.md), in no release.
 
 **Symptom.** `--skip-imported` refused one of 235 new files beside 365 held ones, each with about 1,000 rows of three ratings from 1 to 10.

@@ -1,5 +1,7 @@
 # K203: `--skip-imported` stored two versions of a file if both were new
 
+**Obsolete since 0.5.0,** in which [`--replace-by`](deletion.md#replacing-by-a-key) has replaced the overlap detection and its tests.
+
 **Found by** an independent model tester (clients). **Fixed,** within the limits of [K5](K5-renamed-partial-copy.md).
 
 **Symptom.** One command stored a file and its sorted or edited copy. Two overlapping commands stored `day1.csv` and `day1.csv.gz`.

@@ -1,5 +1,7 @@
 # K219: `--skip-imported` refused independent sorted or sparse files
 
+**Obsolete since 0.5.0,** in which [`--replace-by`](deletion.md#replacing-by-a-key) has replaced the overlap detection and its tests.
+
 **Found by** an independent model tester (imports). **Fixed, except for nearly equal files.** A regression of [K5](K5-renamed-partial-copy.md), in no release.
 
 **Symptom.** Daily files of sorted ratings, or of `hour,rain` with 90% zeros, were refused as versions of each other.

@@ -1,5 +1,7 @@
 # K222: `--skip-imported` crashed with a small temporary directory
 
+**Obsolete since 0.5.0,** in which [`--replace-by`](deletion.md#replacing-by-a-key) has replaced the overlap detection and its tests.
+
 **Found by** an independent model tester (imports). **Fixed.** A regression of K203, in no release.
 
 **Symptom.** 12 million rows and a 64 MiB temporary directory gave an `InternalError`. A read-only directory failed too.

@@ -1,5 +1,7 @@
 # K5: `--skip-imported` appended a renamed partial copy
 
+**Obsolete since 0.5.0,** in which [`--replace-by`](deletion.md#replacing-by-a-key) has replaced the overlap detection and its tests.
+
 **Found by** the project's own records ([file-identity](file-identity.md)). **Fixed, except for small overlaps.**
 
 **Symptom.** A file of 100 rows was appended beside a copy of its first 60 under another name, if the copy ended inside a number or came second. And if an earlier

@@ -28,9 +28,7 @@ final class ImportCommand implements Callable<Integer> {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES_DESCRIPTION)
     List<String> locations;
 
-    @Option(
-            names = "--skip-imported",
-            description = "Also skip the files that the dataset has removed, and refuse files that overlap a held one.")
+    @Option(names = "--skip-imported", description = "Also skip the files that the dataset has removed.")
     boolean skipsImported;
 
     @Option(

@@ -1,7 +1,6 @@
 package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -14,7 +13,7 @@ import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Another command adds or removes a file while {@code --skip-imported} compares rows. */
+/** Another command adds or removes a file after {@code --skip-imported} has selected its files. */
 class ConcurrentFileChangeIT extends ImportFixture {
     @BeforeEach
     void importHeldFiles() throws IOException {
@@ -27,7 +26,7 @@ class ConcurrentFileChangeIT extends ImportFixture {
     void fileOfAnIdenticalCommandIsNotReportedAsChanged() throws IOException {
         Path file = writeFile("3.csv", formatRows(300, 600));
 
-        DatasetStatus result = importWithAction(file, "checkNewFiles", () -> assertRowCount(importNewFiles(), 600));
+        DatasetStatus result = importWithAction(file, "appendFiles", () -> assertRowCount(importNewFiles(), 600));
 
         assertThat(result.rowCount()).isEqualTo(600);
 
@@ -38,16 +37,8 @@ class ConcurrentFileChangeIT extends ImportFixture {
     void fileIsAppendedDuringARemoval() throws IOException {
         Path file = writeFile("3.csv", formatRows(300, 600));
 
-        assertThat(importWithAction(file, "addFiles", this::removeFirstFile).rowCount())
+        assertThat(importWithAction(file, "appendFiles", this::removeFirstFile).rowCount())
                 .isEqualTo(500);
-    }
-
-    @Test
-    void copyOfARemainingFileIsRefusedDuringARemoval() throws IOException {
-        Path file = writeFile("3.csv", formatRows(101, 300));
-
-        assertThatThrownBy(() -> importWithAction(file, "addFiles", this::removeFirstFile))
-                .hasMessageContaining("--id 2");
     }
 
     private void removeFirstFile() {

@@ -57,15 +57,6 @@ class ConcurrentImportIT extends ImportFixture {
                 .isEqualTo(100);
     }
 
-    @Test
-    void copyWithoutItsFirstRowIsRefused() throws IOException {
-        Path other = writeFile("1.csv", formatRows(0, 100));
-        Path file = writeFile("2.csv", formatRows(1, 100));
-
-        assertThatThrownBy(() -> importConcurrently(file, true, other)).hasMessageContaining("--id 1");
-        assertThat(findOpenImport(client)).isEmpty();
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void fileThatAnotherCommandAlsoSelectsIsStoredOnce(boolean skipsImported) throws IOException {

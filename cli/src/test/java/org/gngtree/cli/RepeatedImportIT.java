@@ -7,13 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.QueryRequest;
@@ -21,7 +16,6 @@ import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.storage.ContentDigest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeated import into a real cluster neither duplicates rows nor keeps those of a changed file. */
@@ -297,158 +291,13 @@ class RepeatedImportIT extends ImportFixture {
         assertRowCount(importNewFiles(), 4);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void renamedPartialCopyIsRefused(boolean importsPartFirst) throws IOException {
-        String whole = formatRows(0, 100);
-        String part = whole.substring(0, whole.indexOf("\n60.5") - 1);
-        writeFile("1.csv", importsPartFirst ? part : whole);
-        importNewFiles().assertSuccess();
-
-        writeFile("2.csv", importsPartFirst ? whole : part);
-
-        importNewFiles().assertFailure("2.csv", "--id 1");
-    }
-
     @Test
-    void fileThatSharesOnlyItsFirstRowsIsAppended() throws IOException {
-        writeFile("1.csv", formatRows(0, 100));
-        assertRowCount(importNewFiles(), 100);
-        writeFile("2.csv", formatRows(0, 20) + formatRows(200, 280));
-
-        assertRowCount(importNewFiles(), 200);
-    }
-
-    @Test
-    void fileThatSharesReferenceRowsWithAShortFileIsAppended() throws IOException {
-        writeFile("1.csv", formatRows(0, 15));
-        assertRowCount(importNewFiles(), 15);
-        writeFile("2.csv", formatRows(0, 8) + formatRows(200, 280));
-
-        assertRowCount(importNewFiles(), 103);
-    }
-
-    /** Earlier releases stored such a file by position if units or a comment followed its header. */
-    @Test
-    void renamedFileThatIsHeldInAnotherColumnOrderIsRefused() throws IOException {
-        writeFile("1.csv", "a,b\n1.5,2.5\n");
-        Path held = writeFile("2.csv", "a,b\n3.5,4.5\n");
-        assertRowCount(importNewFiles(), 2);
-        Files.delete(held);
-
-        writeFile("3.csv", "b,a\n3.5,4.5\n");
-
-        importNewFiles().assertFailure("3.csv", "another column order", "--id 2");
-        runCommand("remove-file", "--id", 2).assertSuccess();
-        assertRowCount(importNewFiles(), 2);
-    }
-
-    /** The first row is deleted, corrected or preceded by another, or the start is deleted while the file grows. */
-    @ParameterizedTest
-    @CsvSource({"100, 0, 1, 100", "100, 1, 1, 100", "8, 1, 1, 8", "100, 1, 0, 100", "3000, 0, 400, 4000"})
-    void renamedFileWithAnotherFirstRowIsRefused(int heldRowCount, int addedRowCount, int firstRow, int endRow)
-            throws IOException {
-        writeFile("1.csv", formatRows(0, heldRowCount));
-        assertRowCount(importNewFiles(), heldRowCount);
-        writeFile("2.csv", "7.75,7.75\n".repeat(addedRowCount) + formatRows(firstRow, endRow));
-
-        importNewFiles().assertFailure("--id 1");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void renamedPartialCopyOfThreeRowsIsRefused(boolean importsPartFirst) throws IOException {
-        String whole = formatRows(0, 100);
-        String part = whole.substring(0, whole.indexOf("\n3.5") - 1);
-        writeFile("1.csv", importsPartFirst ? part : whole);
-        importNewFiles().assertSuccess();
-
-        writeFile("2.csv", importsPartFirst ? whole : part);
-
-        importNewFiles().assertFailure("2.csv", "--id 1");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"3, 1, 0", "8, 7, 8"})
-    void filesWithTheSameReferenceRowsAreAppended(int leadingCount, int ownCount, int trailingCount)
-            throws IOException {
-        for (int day = 1; day <= 2; day++) {
-            writeFile(
-                    day + ".csv",
-                    formatRows(0, leadingCount)
-                            + formatRows(100 * day, 100 * day + ownCount)
-                            + formatRows(0, trailingCount));
-
-            assertRowCount(importNewFiles(), (long) day * (leadingCount + ownCount + trailingCount));
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"5, 5", "3000, 3000", "3000, 4000"})
-    void renamedFileWithShuffledRowsIsRefused(int heldRowCount, int newRowCount) throws IOException {
-        writeFile("1.csv", formatRows(0, heldRowCount));
-        assertRowCount(importNewFiles(), heldRowCount);
-        List<String> lines = new ArrayList<>(formatRows(0, newRowCount).lines().toList());
-        Collections.shuffle(lines, new Random(1));
-        writeFile("2.csv", String.join("\n", lines));
-
-        importNewFiles().assertFailure("2.csv", "--id 1");
-    }
-
-    /** Files of small integers share every tenth row by chance, in one of many pairs. */
-    @Test
-    void fileThatSharesOnlyTheFirstSamplesIsAppended() throws IOException {
-        writeFile("1.csv", formatRows(0, 301));
-        assertRowCount(importNewFiles(), 301);
-        writeFile(
-                "2.csv",
-                IntStream.range(0, 301)
-                        .map(row -> row % 10 == 0 ? 300 - row : 1000 + row)
-                        .mapToObj(row -> formatRows(row, row + 1))
-                        .collect(Collectors.joining()));
-
-        assertRowCount(importNewFiles(), 602);
-    }
-
-    @Test
-    void filesWithFewDistinctRowsAreAppended() throws IOException {
-        Random random = new Random(1);
-        for (int day = 1; day <= 3; day++) {
-            writeFile(
-                    day + ".csv",
-                    random.ints(500, 0, 40)
-                            .mapToObj(row -> formatRows(row, row + 1))
-                            .collect(Collectors.joining()));
-
-            assertRowCount(importNewFiles(), 500L * day);
-        }
-    }
-
-    @Test
-    void renamedExcerptIsRefused() throws IOException {
+    void fileThatOverlapsAHeldOneIsAppended() throws IOException {
         writeFile("1.csv", formatRows(0, 100));
         assertRowCount(importNewFiles(), 100);
         writeFile("2.csv", formatRows(60, 90));
 
-        importNewFiles().assertFailure("--id 1");
-    }
-
-    @Test
-    void reorderedCopyOfAShortFileIsRefused() throws IOException {
-        writeFile("1.csv", formatRows(0, 15));
-        assertRowCount(importNewFiles(), 15);
-        writeFile("2.csv", String.join("\n", formatRows(0, 20).lines().toList().reversed()));
-
-        importNewFiles().assertFailure("--id 1");
-    }
-
-    @Test
-    void renamedFileWithReorderedRowsIsRefused() throws IOException {
-        writeFile("1.csv", formatRows(0, 100));
-        assertRowCount(importNewFiles(), 100);
-        writeFile("2.csv", String.join("\n", formatRows(0, 100).lines().toList().reversed()));
-
-        importNewFiles().assertFailure("--id 1");
+        assertRowCount(importNewFiles(), 130);
     }
 
     /** Releases before 0.4.0 recorded the name of a link. */

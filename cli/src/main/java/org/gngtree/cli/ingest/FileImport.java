@@ -69,11 +69,7 @@ public final class FileImport {
                     && (settings.skipsImported() || !selection.getSkippedFiles().isEmpty());
             DatasetStatus status = isComplete && existing.isPresent()
                     ? client.getDataset(settings.dataset())
-                    : appendFiles(
-                            concatenateFiles(inputs, selection.getSelectedFiles()),
-                            selection,
-                            fingerprints,
-                            identities);
+                    : appendFiles(concatenateFiles(inputs, selection.getSelectedFiles()), selection, fingerprints);
             List<MatchedFile> matchedFiles = new ArrayList<>(selection.getSkippedFiles());
             matchedFiles.addAll(Objects.requireNonNullElse(status.matchedFiles(), List.of()));
             selection.getMessages().forEach(console::printMessage);
@@ -89,15 +85,11 @@ public final class FileImport {
         }
     }
 
-    private DatasetStatus appendFiles(
-            VectorFiles files, FileSelection selection, FileFingerprints fingerprints, List<FileIdentity> identities)
+    private DatasetStatus appendFiles(VectorFiles files, FileSelection selection, FileFingerprints fingerprints)
             throws IOException {
-        try (OverlapCheck overlapCheck = new OverlapCheck(client, settings, fingerprints, selection.listNewFiles())) {
-            overlapCheck.checkNewFiles(identities, selection.collectReplacedIds());
-            files.listMessages().forEach(console::printMessage);
-            return new ResumableImport(client, console, settings, files, fingerprints, selection::getRecordedName)
-                    .completeImport(() -> overlapCheck.checkAddedFiles(() -> listIdentities(findDataset())));
-        }
+        files.listMessages().forEach(console::printMessage);
+        return new ResumableImport(client, console, settings, files, fingerprints, selection::getRecordedName)
+                .completeImport();
     }
 
     private void reportMatches(List<MatchedFile> files, int inputCount) {

@@ -80,16 +80,7 @@ final class FileSelection {
         return selectedFiles;
     }
 
-    /** Returns the selected files that have rows and are no copy of another file. */
-    List<VectorFile> listNewFiles() {
-        return selectedFiles.stream()
-                .filter(file -> file.rowCount() > 0
-                        && !originals.containsKey(file.input())
-                        && !earlierCopies.containsKey(file.input()))
-                .toList();
-    }
-
-    Set<Long> collectReplacedIds() {
+    private Set<Long> collectReplacedIds() {
         return replacedFiles.values().stream().map(FileIdentity::id).collect(Collectors.toSet());
     }
 
@@ -348,6 +339,7 @@ final class FileSelection {
     }
 
     private IOException createConflict(InputFile input, FileIdentity held, String relation) {
-        return new FileConflictException(input, settings.dataset(), held.id(), held.name(), relation);
+        return new IOException(FileIdentity.describeConflict(
+                input.getLocation(), settings.dataset(), held.id(), held.name(), relation));
     }
 }

@@ -110,6 +110,6 @@ final class KnownFiles {
         return new FileIdentity.ChunkChecksums(
                 rowCount,
                 Long.toHexString(RowChecksum.sumRows(RowBlock.wrap(dimension, 0, rows.values()))),
-                rows.computeColumnChecksum(rowCount));
+                rows.computeColumnChecksum());
     }
 }

@@ -42,11 +42,6 @@ final class ResumableImport {
     private String key;
     private ImportSession session;
 
-    /** Runs before each commit. A {@link FileConflictException} aborts the import. */
-    interface CommitCondition {
-        void checkFiles() throws IOException;
-    }
-
     /** Opens an import of {@code files}, or finds the open one. {@code getName} returns the name that the dataset records. */
     ResumableImport(
             GngTreeClient client,
@@ -75,17 +70,17 @@ final class ResumableImport {
     }
 
     /** Aborts the import if no repetition can complete it. After any other failure it stays open for resumption. */
-    DatasetStatus completeImport(CommitCondition condition) throws IOException {
+    DatasetStatus completeImport() throws IOException {
         try {
             try {
-                return transferAndCommit(condition);
+                return transferAndCommit();
             } catch (ApiException failure) {
                 if (failure.getCode() != ErrorCode.CONFLICT) {
                     throw failure;
                 }
-                return resolveConflict(failure, condition);
+                return resolveConflict(failure);
             }
-        } catch (InvalidVectorFileException | FileConflictException | ApiException failure) {
+        } catch (InvalidVectorFileException | ApiException failure) {
             if (!(failure instanceof ApiException refusal) || FINAL_ERROR_CODES.contains(refusal.getCode())) {
                 try {
                     client.abortImport(session.id());
@@ -97,7 +92,7 @@ final class ResumableImport {
         }
     }
 
-    private DatasetStatus resolveConflict(ApiException conflict, CommitCondition condition) throws IOException {
+    private DatasetStatus resolveConflict(ApiException conflict) throws IOException {
         session = readSession();
         int chunkCount = createTransfer().getChunkCount();
         if (!session.open()) {
@@ -114,10 +109,10 @@ final class ResumableImport {
         }
         // The commit has dropped the chunks that were lost.
         console.printMessage(String.valueOf(conflict.getMessage()));
-        return transferAndCommit(condition);
+        return transferAndCommit();
     }
 
-    private DatasetStatus transferAndCommit(CommitCondition condition) throws IOException {
+    private DatasetStatus transferAndCommit() throws IOException {
         ChunkTransfer transfer = createTransfer();
         if (!session.storedChunkIndexes().isEmpty()) {
             console.printMessage("resuming import %d, which has %d of %d chunks"
@@ -128,7 +123,6 @@ final class ResumableImport {
         } else {
             transfer.uploadChunks();
         }
-        condition.checkFiles();
         return client.commitImport(session.id(), transfer.getChunkCount());
     }
 
