@@ -71,3 +71,17 @@ under no name, so its path is free for other contents.
 `--replace-by` is an import's commit and a deletion in one command. Here the commit is conditional on the whole revision: two enrolments of
 one person must not both survive, and which files are skipped depends on the same state. The receiving node predicts the appended files with
 the commit's own rule, and the command repeats that prediction, so a skipped file deletes nothing and a late chunk is not missed.
+
+## Measurements
+
+Three coordinators and four workers shared 8 cores of a busy machine. The rows had 4 dimensions and two string attributes. Times are the
+Python client's, until `complete`; each series has 20 deletions.
+
+| Case | Median | Maximum |
+|---|---|---|
+| 100 consecutive rows of 20 million, without a version, during the compactions of earlier ones | 0.24 s | 0.83 s, the first |
+| About 100 scattered rows of the same dataset | 0.31 s | 0.57 s |
+| The first query after a deletion, on a version of 8 million rows | 35 ms | 90 ms |
+
+Deleting a scattered 2% of that version took 0.73 s. A batch of 2,000 queries took a median of 141 ms before any deletion and 131 ms afterwards,
+which is within the noise. Most of a deletion's work is expected to be the scan of the filter's column, which grows with the rows per worker.
