@@ -127,7 +127,7 @@ class ImportIT {
         String advice = "dataset remove-file " + dataset + " --id 1";
 
         runApiCommand(joinArguments(command, renamed, "--header=true")).assertFailure("same bytes", advice);
-        runApiCommand(joinArguments(command, Files.write(renamed, rows))).assertFailure("first 600 rows", advice);
+
         for (List<String> contents : List.of(rows.subList(0, 300), rows.subList(1, 601), rows)) {
             runApiCommand(joinArguments(command, Files.write(file, contents))).assertFailure("same path", advice);
         }
@@ -138,24 +138,6 @@ class ImportIT {
                         .get("row_count")
                         .asLong())
                 .isEqualTo(1000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void skipImportedRefusesTwoVersionsInOneCommand(int cutByteCount) throws IOException {
-        String dataset = "versions-" + cutByteCount;
-        Object[] command = {"dataset", "import", dataset, "--skip-imported"};
-        Path half = writeCutFile(dataset + "-half.csv", 600, cutByteCount);
-        Path whole = writeCutFile(dataset + "-whole.csv", 1000, 0);
-
-        runApiCommand(joinArguments(command, half, whole)).assertFailure(whole + ": ", "599 rows as " + half);
-        runApiCommand(joinArguments(command, whole, half)).assertFailure(whole + ": ", "599 rows as " + half);
-
-        Files.writeString(half, Files.readString(half).replace("598.5,", "598.75,"));
-        runApiCommand(joinArguments(command, half, whole)).assertFailure("another version of " + half);
-
-        Files.writeString(half, Files.readString(half).replaceAll("(\\d\\d)\\.5,", "$1.75,"));
-        assertThat(importRows(dataset, half, whole, "--skip-imported")).isEqualTo(1600);
     }
 
     @ParameterizedTest

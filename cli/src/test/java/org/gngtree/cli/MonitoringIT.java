@@ -169,6 +169,14 @@ class MonitoringIT {
             api.callOperation("listFileIdentities", "", 200, "tiny");
             api.callOperation("setRetention", "", 200, "tiny", 3);
             api.callOperation("rollBackDataset", "", 200, "tiny", 1);
+            api.callOperation("pinVersion", "", 200, "tiny", 1);
+            api.callOperation("unpinVersion", "", 200, "tiny", 1);
+            JsonNode deletion =
+                    api.callOperation("submitDeletion", "{\"filter\": {\"label\": {\"eq\": \"a\"}}}", 202, "tiny");
+            assertThat(deletion.get("deleted_row_count").asLong()).isEqualTo(1);
+            api.callOperation("getDeletion", "", 200, "tiny", deletion.get("revision"));
+            api.callOperation("getErasureStatus", "", 200, "tiny");
+            api.callOperation("recoverDeletions", "", 200, "tiny", true);
             api.callOperation("deleteSchedule", "", 204, "tiny");
             api.callOperation("deleteDataset", "", 204, "tiny");
             api.callOperation("addNode", "", 204, "coordinator-0");

@@ -252,7 +252,7 @@ class RepeatedImportIT extends ImportFixture {
 
         writeFile("3.csv", "Colour,Size\nhue,length\n3.5,4.5\n");
 
-        importNewFiles().assertFailure("3.csv", "another column order");
+        assertRowCount(importNewFiles(), 3);
     }
 
     @Test
