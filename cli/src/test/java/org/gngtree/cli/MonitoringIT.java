@@ -169,14 +169,7 @@ class MonitoringIT {
             api.callOperation("listFileIdentities", "", 200, "tiny");
             api.callOperation("setRetention", "", 200, "tiny", 3);
             api.callOperation("rollBackDataset", "", 200, "tiny", 1);
-            api.callOperation("pinVersion", "", 200, "tiny", 1);
-            api.callOperation("unpinVersion", "", 200, "tiny", 1);
-            JsonNode deletion =
-                    api.callOperation("submitDeletion", "{\"filter\": {\"label\": {\"eq\": \"a\"}}}", 202, "tiny");
-            assertThat(deletion.get("deleted_row_count").asLong()).isEqualTo(1);
-            api.callOperation("getDeletion", "", 200, "tiny", deletion.get("revision"));
-            api.callOperation("getErasureStatus", "", 200, "tiny");
-            api.callOperation("recoverDeletions", "", 200, "tiny", true);
+            callDeletionOperations(api);
             api.callOperation("deleteSchedule", "", 204, "tiny");
             api.callOperation("deleteDataset", "", 204, "tiny");
             api.callOperation("addNode", "", 204, "coordinator-0");
@@ -195,6 +188,17 @@ class MonitoringIT {
         assertThat(Path.of(nodes.get(0).get("data_directory").asString(), "audit", "changes.jsonl"))
                 .content()
                 .contains("\"method\":\"DELETE\",\"route\":\"/v1/datasets/{name}\"");
+    }
+
+    private static void callDeletionOperations(OpenApiChecker api) throws Exception {
+        api.callOperation("pinVersion", "", 200, "tiny", 1);
+        api.callOperation("unpinVersion", "", 200, "tiny", 1);
+        JsonNode deletion =
+                api.callOperation("submitDeletion", "{\"filter\": {\"label\": {\"eq\": \"a\"}}}", 202, "tiny");
+        assertThat(deletion.get("deleted_row_count").asLong()).isEqualTo(1);
+        api.callOperation("getDeletion", "", 200, "tiny", deletion.get("revision"));
+        api.callOperation("getErasureStatus", "", 200, "tiny");
+        api.callOperation("recoverDeletions", "", 200, "tiny", true);
     }
 
     @Test
