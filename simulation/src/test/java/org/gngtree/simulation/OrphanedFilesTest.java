@@ -210,6 +210,8 @@ class OrphanedFilesTest {
                     scripted.listHolders(scripted.findFirstChunk()).getFirst();
             forceRecovery(restoreOldLog);
             List<String> copies = listBlobFiles();
+            Set<String> drainedNames =
+                    Set.copyOf(holder.getMachine().getDisk().getFiles().keySet());
 
             scripted.client.runWithRetries("drain", api -> api.setDraining(holder.getName(), true, "drain"));
             scripted.convergence.awaitDrain(holder.getName());
@@ -222,10 +224,12 @@ class OrphanedFilesTest {
             scripted.client.sleep(COLLECTION_TIME);
             // A power cut can bring back a deleted fourth copy, which a drain need not replace.
             List<String> remainingCopies = listBlobFiles();
-            assertThat(remainingCopies)
-                    .hasSameElementsAs(copies)
-                    .allSatisfy(name -> assertThat(Collections.frequency(remainingCopies, name))
-                            .isBetween(scripted.cluster.getReplicaCount(), Collections.frequency(copies, name)));
+            assertThat(remainingCopies).hasSameElementsAs(copies).allSatisfy(name -> {
+                int count = Collections.frequency(copies, name);
+                int minCount =
+                        drainedNames.contains(name) ? Math.max(scripted.cluster.getReplicaCount(), count - 1) : count;
+                assertThat(Collections.frequency(remainingCopies, name)).isBetween(minCount, count);
+            });
         });
     }
 
