@@ -31,6 +31,22 @@ discarded if another has delivered one, no longer worked.
 | Buffer a run's replies until it is complete | Up to one more copy of the shard, outside the memory budget |
 | **Drop duplicates by id, once a partition has started twice** | Chosen. Every delivered row is a true row of its subtree, whoever sent it. A pull without faults checks nothing |
 
+## Measurements
+
+16M `manifold` rows on eight workers with 2 GiB heaps, on an idle 32-core machine, without queries. Three clusters per variant, alternating, each with a first build and two nights.
+The disk stalls for 4 to 14 s in most builds, always in `shards`.
+
+| Shards in flight per worker | Build | Seconds | `scan` | `partition` | Rows moved | Network B/row |
+|---|---|---|---|---|---|---|
+| **3** | First | 9.6, 9.8, 17.4 | 1.3-1.6 | 2.3-2.6 | all | 301-316 |
+| | Night | 6.7, 7.0, 11.4, 14.9, 18.0, 18.6 | 0.9-1.0 | 0.8-1.4 | 6-16% | 45-101 |
+| 5 | First | 15.9, 17.8, 22.4 | 1.3-1.4 | 2.2-3.7 | all | 301 |
+| | Night | 7.9, 8.0, 13.6, 13.7, 16.8, 21.1 | 0.8-1.1 | 0.9-1.3 | 16-25% | 73-139 |
+
+**The floor is the disk.** A night writes about 8 GB, and its fastest `shards` phase takes 4.8 s: 1.7 GB/s on a device that reaches about 2. Nothing can be written in the 1.8 s before.
+A trace showed only half of the cores busy, so I guessed that more shards in flight would help. They did not, and moved twice the rows, presumably because the dispatcher limited a
+lagging worker to two and the others then stole its shards. In a CPU profile of a smaller night, writing the three files took 38% of the samples, the pass 12%, the subtrees 8% and the pull under 5%.
+
 ## What is still quadratic
 
 A builder reads one range per run and shard. In a **first** build that is 28 KB at 2B rows and 6 KB at 10B (calculated, 400 workers). A night is not affected,

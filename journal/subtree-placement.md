@@ -15,7 +15,25 @@ the next night. A move must therefore reduce the total excess by a tenth of the 
 **Speed.** The cluster only knew whether a worker is slow enough to be avoided. Shares are now weighted by the square root of the rate at which a worker read in this
 build's pass, between 0.5 and 1.3, and only if that rate differs from the median by a factor of 1.5. Below that, noise would move rows every night. These constants were not tuned.
 
-**Stealing.** A stolen shard crosses the network, and its subtrees return in the next night. A worker therefore steals only if it can start the shard at once.
+**Stealing.** A stolen shard crosses the network, and its subtrees return in the next night. At first, a worker stole whenever it could start a shard at once. Nights at
+16M `manifold` rows then moved 6 to 16% of the rows, where the trees differ by 2 to 4%; see the [measurements](bucketed-shuffle.md#measurements). Three rules followed, whose gain is not measured:
+the last shard of a queue is not stolen, a lagging worker keeps its extra task, and no shard is duplicated while most workers are late, as during a stall of shared storage.
+
+## Contiguous or scattered regions
+
+Measured with `benchmarks/compare-placement DISTRIBUTION 2400000 12 200`: twelve one-core workers, 2,000 queries with Zipf frequencies in each of three alternating runs. Over 1,000
+answers per run equalled a scan. The machine was overloaded by other work, so latencies say nothing, and CPU time still fell from run to run as the JIT compiler warmed up.
+
+| Rows | Plan | CPU seconds of all workers | Of the busiest | Busiest / mean | Moved in a night |
+|---|---|---|---|---|--:|
+| `skewed` | Contiguous | 25.7, 23.2, 17.5 | 2.53, 2.35, 1.85 | 1.18-1.27 | 15% |
+| | Scattered | 26.4, 27.2, 20.8 | 2.57, 2.64, 2.07 | 1.16-1.19 | 23% |
+| `manifold` | Contiguous | 45.5, 37.4, 31.3 | 4.22, 3.60, 3.00 | 1.11-1.16 | 18% |
+| | Scattered | 43.5, 35.0, 33.0 | 3.99, 3.15, 2.96 | 1.08-1.10 | 17% |
+
+Scattering evens the load slightly, but on `skewed` it adds so many calls that even the busiest worker does more. On `manifold` the two are within the noise. The moved rows include
+stolen shards. **Contiguous is the default.** Twelve workers cannot show the other end: a simulation of 400 gave the busiest worker 8.7 times the mean search work instead of 3.4, with
+90% of the rows staying instead of 74%. `scattered` remains for that case.
 
 ## The layout must be durable
 

@@ -215,14 +215,16 @@ public final class TaskDispatcher<R> {
 
     /**
      * A worker gets one task more than it has memory for, because a task ends with transfers that need none. A lagging
-     * worker's processor is busy without it, and the task would only lengthen the tail.
+     * worker's processor is busy without it, and the task would only lengthen the tail. That does not hold for a task that is costly to move.
      */
     private int getSlotCount(WorkerState worker) {
         boolean isLagging = worker.startedWeight
                 < LAGGING_WEIGHT_RATIO
                         * totalStartedWeight
                         / queues.getAvailableWorkers().size();
-        return worker.slotCount + (isLagging ? 0 : 1);
+        boolean keepsTask =
+                !worker.queue.isEmpty() && worker.queue.getFirst().spec.isCostlyToMove();
+        return worker.slotCount + (isLagging && !keepsTask ? 0 : 1);
     }
 
     private boolean hasFreeSlot(WorkerState worker) {
@@ -242,9 +244,10 @@ public final class TaskDispatcher<R> {
                 - runningTasks.stream()
                         .filter(task -> task.runningAttemptCount > 1)
                         .count();
+        boolean isClusterLate = areMostWorkersLate(delayNanos);
         for (Task task : List.copyOf(runningTasks)) {
             boolean isDuplicated = task.runningAttemptCount > 1;
-            double elapsedNanos = (scheduler.getNanoTime() - task.lastStartNanoTime) / getRelativeSize(task);
+            double elapsedNanos = getRelativeElapsedNanos(task);
             // If two attempts are late, they probably wait for the same source.
             boolean isOverdue = elapsedNanos > (double) delayNanos * Math.max(1, task.runningAttemptCount);
             boolean isAllowed =
@@ -254,7 +257,11 @@ public final class TaskDispatcher<R> {
                 stragglers.reportOverdueCall(lastWorker);
             }
             boolean isStalled = task.spec.allowedWorkers() != null && elapsedNanos > stallNanos;
-            boolean isLate = isStalled || (isOverdue && !isSpeculationPostponed.getAsBoolean());
+            boolean isPostponed = isSpeculationPostponed.getAsBoolean()
+                    || (isClusterLate
+                            && task.spec.isCostlyToMove()
+                            && elapsedNanos < SPECULATION.maxDelay().toNanos());
+            boolean isLate = isStalled || (isOverdue && !isPostponed);
             boolean isSlow = stragglers.isSlow(lastWorker);
             if ((isSlow || (isLate && isAllowed)) && tryStartDuplicate(task)) {
                 duplicateBudget -= isDuplicated ? 0 : 1;
@@ -265,6 +272,20 @@ public final class TaskDispatcher<R> {
                 throw createStallError(task);
             }
         }
+    }
+
+    /** Returns whether the delay has a common cause, such as shared storage, which a duplicate would meet as well. */
+    private boolean areMostWorkersLate(long delayNanos) {
+        long lateCount = runningTasks.stream()
+                .filter(task -> getRelativeElapsedNanos(task) > delayNanos)
+                .map(task -> task.triedWorkers.getFirst())
+                .distinct()
+                .count();
+        return lateCount > queues.getAvailableWorkers().size() / 2;
+    }
+
+    private double getRelativeElapsedNanos(Task task) {
+        return (scheduler.getNanoTime() - task.lastStartNanoTime) / getRelativeSize(task);
     }
 
     private int getDuplicatedTaskLimit() {

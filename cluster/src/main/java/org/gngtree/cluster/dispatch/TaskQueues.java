@@ -147,7 +147,7 @@ final class TaskQueues {
 
     /**
      * Takes the heaviest task within the limit from the longest queue, so that a slow worker ends with its lightest tasks. A task gains from its
-     * preferred worker, so only a worker that can start it at once takes it.
+     * preferred worker, so only a worker that can start it at once takes it. The last one of a queue starts next, and is not worth moving its input.
      */
     private @Nullable Task stealTask(WorkerState worker) {
         Comparator<WorkerState> byLength = Comparator.comparingInt(other -> other.queue.size());
@@ -159,7 +159,8 @@ final class TaskQueues {
             for (Task task : victim.queue) {
                 if (task.spec.isAllowedOn(worker.name)
                         && isWithinLimit(worker, task)
-                        && (canStart || task.spec.preferredWorker() == null)) {
+                        && (canStart || task.spec.preferredWorker() == null)
+                        && (victim.queue.size() > 1 || !task.spec.isCostlyToMove())) {
                     victim.queue.remove(task);
                     return task;
                 }

@@ -15,6 +15,11 @@ public record TaskSpec(
         long weight,
         @Nullable String preferredWorker,
         @Nullable List<String> allowedWorkers) {
+    /** Returns whether another worker than the preferred one would have to fetch the input across the network. */
+    boolean isCostlyToMove() {
+        return preferredWorker != null && allowedWorkers == null;
+    }
+
     boolean isAllowedOn(String worker) {
         return allowedWorkers == null || allowedWorkers.contains(worker);
     }

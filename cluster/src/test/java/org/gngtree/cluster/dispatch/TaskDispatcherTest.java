@@ -108,6 +108,24 @@ class TaskDispatcherTest {
                 .hasMessage("none of [" + holder + "] runs task 1 in time");
     }
 
+    /** Worker 0 runs three tasks that end only after those of worker 1, and its fourth waits. */
+    @Test
+    void lastQueuedTaskStaysOnItsPreferredWorker() {
+        List<TaskSpec> specs = IntStream.range(0, 7)
+                .mapToObj(index -> new TaskSpec(index, 1, index < 4 ? "worker-0" : "worker-1", null))
+                .toList();
+        AtomicInteger finishedCount = new AtomicInteger();
+
+        Map<Integer, String> results = runTasks(2, specs, (worker, _) -> {
+            stallOn("worker-0", worker);
+            if (finishedCount.incrementAndGet() == 3) {
+                scheduler.startTimer(Duration.ofMillis(300)).thenRun(() -> stallEnd.complete(true));
+            }
+        });
+
+        assertThat(results).containsEntry(3, "worker-0");
+    }
+
     private void stallOn(String stalledWorker, String worker) {
         if (worker.equals(stalledWorker)) {
             stallEnd.join();
