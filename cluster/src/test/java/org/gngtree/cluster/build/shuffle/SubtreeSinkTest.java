@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.cluster.system.SystemScheduler;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shuffle.RowSegments;
 import org.junit.jupiter.api.AfterEach;
@@ -47,6 +49,25 @@ class SubtreeSinkTest {
         sink.addSegments(encodeRows(0, 20));
 
         assertThat(listIds()).containsExactlyInAnyOrder(LongStream.range(0, 20).toArray());
+    }
+
+    @Test
+    void substituteCompletesAReplyOnWhichTheCollectorHasFailed() {
+        ByteBuffer intact = encodeRows(0, 4);
+        ByteBuffer truncated = encodeRows(4, 10).limit(9);
+        ByteBuffer reply = Buffers.allocate(intact.remaining() + truncated.remaining())
+                .put(intact)
+                .put(truncated)
+                .flip();
+        sink.startPartitions(List.of(0));
+        assertThatThrownBy(() -> sink.addSegments(reply)).isInstanceOf(RuntimeException.class);
+        assertThat(listIds()).hasSize(4);
+        assertThat(sink.listUnfinishedPartitions(List.of(0))).containsExactly(0);
+
+        sink.startPartitions(List.of(0));
+        sink.addSegments(encodeRows(0, 10));
+
+        assertThat(listIds()).containsExactlyInAnyOrder(LongStream.range(0, 10).toArray());
     }
 
     @Test
