@@ -9,16 +9,19 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.client.DatasetImport;
 import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends 2^60 and 2^60 + 1, which float64 cannot distinguish, through every route of an import and back. */
@@ -92,6 +95,67 @@ class AttributeImportIT extends ImportFixture {
         assertRowCount(runImport(file, "--attribute-column=day", "--replace", reader), 2);
         try (GngTreeClient client = createClient()) {
             assertThat(client.getRow(dataset, 2).attributes()).isEqualTo(Map.of("person", "p7", "day", "2020-02-29"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--on-workers=false, --attribute-column=person, other labels or attributes",
+        "--on-workers=true, --attribute-column=person, other labels or attributes",
+        "--on-workers=false, --label-column=person, other labels or attributes",
+        "--on-workers=false, --allow-integer-columns, has the same bytes"
+    })
+    void equalBytesWithAnotherPartitionValueAreRefused(String reader, String option, String expectedMessage)
+            throws IOException {
+        Path first = writeFile("person=1/f.csv", "x,y\n" + formatRows(0, 2));
+        Path second = writeFile("person=2/f.csv", "x,y\n" + formatRows(0, 2));
+
+        runImport(directory, option, reader).assertFailure(expectedMessage);
+        assertRowCount(runImport(first, option, reader), 2);
+        runImport(second, option, reader).assertFailure(expectedMessage);
+        runImport(directory, reader).assertFailure(expectedMessage);
+        assertRowCount(runImport(second, "--allow-duplicates", reader), 4);
+        assertRowCount(runImport(directory, reader), 4);
+    }
+
+    @Test
+    void copyWithAnInvalidPartitionValueIsRefused() throws IOException {
+        assertRowCount(runImport(writeFile("finger=1/f.csv", "x\n0.5\n"), "--attribute-column=finger:integer"), 1);
+        writeFile("finger=thumb/f.csv", "x\n0.5\n");
+
+        runImport(directory).assertFailure("'finger'", "64-bit integer");
+    }
+
+    @Test
+    void copyInAnIgnoredPartitionIsSkipped() throws IOException {
+        writeFile("run=1/f.csv", "x\n0.5\n");
+        writeFile("run=2/f.csv", "x\n0.5\n");
+
+        assertRowCount(runImport(directory, "--ignore-column=run"), 1);
+        assertRowCount(runImport(directory, "--ignore-column=run"), 1);
+    }
+
+    @Test
+    void loadWithAnotherAttributeTypeIsAnInvalidRequest() throws IOException {
+        assertRowCount(runImport(writeFile("a.csv", "x,n\n0.5,1\n"), "--attribute-column=n"), 1);
+        String path = writeFile("b.csv", "x,n\n1.5,2\n").toString();
+        LoadRequest request = ApiJson.MAPPER.convertValue(
+                Map.of(
+                        "files",
+                        List.of(new LoadRequest.SourceFile(path, path, null, 1)),
+                        "attribute_columns",
+                        List.of("n:string")),
+                LoadRequest.class);
+        try (GngTreeClient client = createClient()) {
+            DatasetSchema schema = client.getDataset(dataset).getSchema();
+            long importId = client.beginImport(dataset, new ImportRequest(1, 1).withSchema(schema), null)
+                    .id();
+
+            assertThatThrownBy(() -> client.loadFiles(importId, request))
+                    .hasMessageContaining("the dataset has n (integer)")
+                    .isInstanceOfSatisfying(
+                            ApiException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST));
         }
     }
 

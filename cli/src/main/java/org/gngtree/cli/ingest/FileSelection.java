@@ -22,6 +22,7 @@ import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.PartitionPaths;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class FileSelection {
     /** The held file that has the vectors of each input, with other labels or attributes. */
     private final Map<InputFile, FileIdentity> relabelledFiles = new HashMap<>();
 
-    /** The earlier input that has the bytes of each input. */
+    /** The earlier input that has the bytes and the partition values of each input. */
     private final Map<InputFile, InputFile> earlierCopies = new HashMap<>();
 
     private final Map<InputFile, FileIdentity> replacedFiles = new HashMap<>();
@@ -104,7 +105,7 @@ final class FileSelection {
                 .filter(file -> !KnownFiles.hasContentFingerprint(file))
                 .toList();
         HeldPaths pathsWithoutDigest = new HeldPaths(filesWithoutDigest, _ -> false);
-        Map<String, InputFile> unmatchedInputs = new LinkedHashMap<>();
+        Map<List<Object>, InputFile> unmatchedInputs = new LinkedHashMap<>();
         for (InputFile input : inputs) {
             matchBytes(input, inputs.size() == 1);
             if (!originals.containsKey(input)
@@ -113,9 +114,12 @@ final class FileSelection {
             }
             if (!originals.containsKey(input)) {
                 // A single input is inspected while its digest is computed.
-                String key = inputs.size() == 1
-                        ? ""
-                        : fingerprints.getFingerprint(input) + VectorFormat.findFormat(input.getLocation());
+                List<Object> key = inputs.size() == 1
+                        ? List.of()
+                        : List.of(
+                                fingerprints.getFingerprint(input),
+                                VectorFormat.findFormat(input.getLocation()),
+                                PartitionPaths.parseValues(input.getAbsoluteLocation()));
                 InputFile earlier = unmatchedInputs.putIfAbsent(key, input);
                 if (earlier != null) {
                     earlierCopies.put(input, earlier);
@@ -176,6 +180,9 @@ final class FileSelection {
                         ? refusal
                         : createConflict(input, candidates.getFirst(), FileIdentity.OTHER_READING);
             }
+            if (candidates.stream().noneMatch(known -> hasSamePartitionValues(input, known))) {
+                throw refusal;
+            }
             // The command's options are meant for its other files.
             originals.put(input, candidates.getFirst());
         }
@@ -185,8 +192,14 @@ final class FileSelection {
     private boolean hasSameReading(InputFile input, FileIdentity known) {
         Optional<VectorFormat> format = VectorFormat.findFormat(known.name());
         return (format.isEmpty() || format.equals(VectorFormat.findFormat(input.getLocation())))
+                && hasSamePartitionValues(input, known)
                 && (fingerprints.getFingerprint(input).equals(known.fingerprint())
                         || (fingerprints.hasDefaultOptions() && !settings.replacesFiles()));
+    }
+
+    /** Partition directories supply columns, which a fingerprint does not cover. */
+    private static boolean hasSamePartitionValues(InputFile input, FileIdentity known) {
+        return PartitionPaths.parseValues(input.getAbsoluteLocation()).equals(PartitionPaths.parseValues(known.name()));
     }
 
     /** Reads {@code input} as release 0.1.0 did, since the dataset's schema need not fit a file that it holds already. */

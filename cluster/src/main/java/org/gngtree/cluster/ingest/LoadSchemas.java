@@ -17,12 +17,14 @@ import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.reader.ValueColumns;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ final class LoadSchemas {
         boolean isFirstImport = !catalog.datasets().containsKey(openImport.dataset());
         ReadOptions options =
                 createReadOptions(request).setIsFirstFile(isFirstImport).build();
+        checkAttributeTypes(options, known);
         List<LoadRequest.SourceFile> firstFiles = selectFirstFiles(request);
         if (firstFiles.isEmpty()) {
             return options.withSchema(known);
@@ -70,12 +73,18 @@ final class LoadSchemas {
                     firstFiles.getFirst().location() + ": has dimension " + schema.dimension() + ", but import "
                             + openImport.id() + " has dimension " + stated.dimension());
         }
+        checkAttributeTypes(options, schema);
         if (!schema.equals(stated)) {
             node.catalogClient()
                     .submitCommand(
                             clientRequest.wrapCommand(new ImportCommands.DeclareImportSchema(openImport.id(), schema)));
         }
         return options.withSchema(schema);
+    }
+
+    /** Refuses an entry of {@code attribute_columns} whose type differs from that in {@code schema}. */
+    private static void checkAttributeTypes(ReadOptions options, DatasetSchema schema) {
+        Arguments.translateErrors(() -> ValueColumns.selectColumns(options.withSchema(schema), _ -> true));
     }
 
     /** Requests the label and the attributes of {@code stated} as options, so that the default vector omits them. */
