@@ -72,6 +72,9 @@ under no name, so its path is free for other contents.
 one person must not both survive, and which files are skipped depends on the same state. The receiving node predicts the appended files with
 the commit's own rule, and the command repeats that prediction, so a skipped file deletes nothing and a late chunk is not missed.
 
+With `--replace` as well, the commit drops a replaced file at once if no build reads it. The deletion at first recorded only the files that
+remained, so a copy of the old file restored the deleted rows. It now also records the matched files of the catalog before the command.
+
 ## Measurements
 
 Three coordinators and four workers shared 8 cores of a busy machine. The rows had 4 dimensions and two string attributes. Times are the

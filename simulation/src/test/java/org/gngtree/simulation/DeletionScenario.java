@@ -133,10 +133,15 @@ final class DeletionScenario {
 
     /** Returns the id of the open import. */
     long uploadFile(String name, long firstId, int chunkCount, @Nullable String replaceBy) {
+        return uploadFile(name, firstId, chunkCount, replaceBy, false);
+    }
+
+    long uploadFile(String name, long firstId, int chunkCount, @Nullable String replaceBy, boolean replacesFile) {
         String key = createKey();
         ImportRequest request = new ImportRequest(DIMENSION, 0, null, Map.of(name, "rows from " + firstId), false)
                 .withSchema(SCHEMA)
-                .withReplaceBy(replaceBy);
+                .withReplaceBy(replaceBy)
+                .withFilePolicy(replacesFile, false);
         long importId = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, key))
                 .id();
         IntStream.range(0, chunkCount).forEach(index -> {

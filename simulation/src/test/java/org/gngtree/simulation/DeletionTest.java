@@ -198,6 +198,29 @@ class DeletionTest {
         });
     }
 
+    /** No build reads the replaced file, so the commit that deletes its rows also drops its chunks. */
+    @Test
+    void copyOfAnUnbuiltFileWithReplacedRowsIsSkipped() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("night.csv", 1, row -> "n" + row % 2);
+            scenario.addRows(1, _ -> "n0");
+            long importId = scenario.uploadFile("night.csv", 2200, 1, "person", true);
+
+            assertThat(client.<DatasetStatus>callWithRetries("commit", api -> api.commitImport(importId, 1)))
+                    .extracting(DatasetStatus::rowCount, DatasetStatus::deletedRowCount)
+                    .containsExactly(2200L, 100L);
+            assertThat(scenario.sendFile("backup.csv", 2000, 1).rowCount()).isEqualTo(2200);
+            scenario.awaitErasure();
+            assertThat(scenario.sendFile("backup.csv", 2000, 1).rowCount()).isEqualTo(2200);
+
+            scenario.addRows(1, _ -> "n2");
+            long nextImportId = scenario.uploadFile("night.csv", 2400, 1, null, true);
+            assertThat(client.callWithRetries("commit", api -> api.commitImport(nextImportId, 1))
+                            .rowCount())
+                    .isEqualTo(2200);
+        });
+    }
+
     @Test
     void concurrentReplacementsLeaveOneEnrolment() {
         scenario.runWithVersion(() -> {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -126,7 +127,7 @@ public final class EditCommands {
                     Stream.concat(edits.edits().stream(), Stream.of(edit)).toList());
             List<InputFile> files = new ArrayList<>();
             for (InputFile inputFile : current.input().files()) {
-                if (inputFile.chunks().stream().noneMatch(chunk -> deletions.containsKey(chunk.blobName()))) {
+                if (!hasAnyChunk(inputFile, deletions.keySet())) {
                     files.add(inputFile);
                     continue;
                 }
@@ -137,6 +138,14 @@ public final class EditCommands {
                                 .toList()))
                         .toList()));
             }
+            // The import of a CommitReplacement has already dropped the replaced files that no build reads.
+            for (InputFile baseFile :
+                    editor.getBase().requireDataset(dataset).input().files()) {
+                if (hasAnyChunk(baseFile, deletions.keySet())
+                        && !edits.editedFiles().containsKey(baseFile.id())) {
+                    edits = edits.withEditedFile(baseFile).dropFileName(baseFile.id());
+                }
+            }
             editor.putBlob(file);
             editor.putDataset(current.withInput(
                     current.input().withFiles(List.copyOf(files)).withEdits(edits)));
@@ -144,6 +153,10 @@ public final class EditCommands {
                     .requireImport(BlobNames.getOwnerId(file.name()))
                     .closeAsCommitted(0, List.of()));
             return revision;
+        }
+
+        private static boolean hasAnyChunk(InputFile inputFile, Set<String> chunkNames) {
+            return inputFile.chunks().stream().map(Chunk::blobName).anyMatch(chunkNames::contains);
         }
     }
 
