@@ -236,3 +236,25 @@ def test_nullable_frame_is_read_unless_a_value_is_missing(new_dataset, backend):
 def test_data_frame_of_labels_is_refused(new_dataset):
     with pytest.raises(TypeError, match="select one column"):
         new_dataset.import_rows(create_frame(None), pd.DataFrame({"case": ["a"]}))
+
+
+def test_index_of_an_arrow_table_is_no_axis(new_dataset):
+    frame = pd.DataFrame({"x": [0.5, 1.5], "y": [2.5, 3.5]}, index=[0.25, 0.75])
+
+    with pytest.warns(UserWarning, match="__index_level_0__"):
+        new_dataset.import_rows(pa.Table.from_pandas(frame))
+
+    assert read_rows(new_dataset) == [[0.5, 2.5], [1.5, 3.5]]
+
+
+def test_text_with_leading_zeros_is_no_integer(new_dataset):
+    new_dataset.import_rows([[0.5]], attributes={"person": [7]})
+
+    with pytest.raises(gngtree.ApiError, match="007"):
+        new_dataset.import_rows([[1.5]], attributes={"person": ["007"]})
+
+
+@pytest.mark.xfail(reason="K276", raises=pytest.fail.Exception, strict=True)
+def test_integer_above_float64_precision_beside_a_float_column_is_refused(new_dataset):
+    with pytest.raises(ValueError, match="allow_rounding"):
+        new_dataset.import_rows(pd.DataFrame({"x": [2**53 + 1], "y": [0.5]}), vector_columns=["x", "y"])

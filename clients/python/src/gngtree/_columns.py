@@ -122,7 +122,12 @@ def _select_vector_columns(
 ) -> Sequence[str]:
     if status is not None and status.column_names:
         return status.column_names
-    columns = [(text, table.read_column(index)) for index, text in enumerate(names) if index not in other_indexes]
+    # Arrow stores the unnamed index of a data frame as a column.
+    columns = [
+        (text, table.read_column(index))
+        for index, text in enumerate(names)
+        if index not in other_indexes and not re.fullmatch(r"__index_level_\d+__", text)
+    ]
     # The axes of a list have no names, so it is read by position like a matrix.
     if status is not None and not any(is_list_column(column) for _, column in columns):
         advice = "list them in the order of its axes in vector_columns, or " if name == "rows" else ""

@@ -77,12 +77,21 @@ public final class ColumnBuilder {
         try {
             switch (type) {
                 case STRING -> appendString(value);
-                case INTEGER -> appendNumber(Long.parseLong(value));
+                case INTEGER -> appendNumber(parseInteger(value));
                 case DATE -> addDate(parseDate(value).toEpochDay());
             }
         } catch (NumberFormatException | DateTimeException _) {
             throw createTypeError(value);
         }
+    }
+
+    /** Other spellings, such as 007, are identifiers that would become equal. */
+    private long parseInteger(String value) {
+        long number = Long.parseLong(value);
+        if (!Long.toString(number).equals(value)) {
+            throw createTypeError(value);
+        }
+        return number;
     }
 
     /** Adds null, a boxed integer, a {@link LocalDate}, or a {@link String} as {@link #addText} does. */
