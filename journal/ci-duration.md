@@ -17,3 +17,6 @@ It used 178 CPU minutes without the detached nodes, which is 334 s of 32 cores.
 Beside other jobs, a Raft server took the ephemeral port of a closed fake node in the client's tests, so those use another loopback address.
 
 **Not built.** Reserved cores for the fault suite: it derives its number of clusters from them, and its 4,140 s of scenarios would take about 600 s on seven clusters.
+
+**Result.** With nothing else running, `.ci/run` took 11 min 13 s at `dcc9b069`. The command's tests, the process tests, the simulation and the linters each take 8 to 10 minutes of that.
+Beside eight builds and test runs it took 17 minutes, and at a load average of 400 a coordinator was not ready within 180 s, so the run needs the machine to itself.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -390,13 +391,18 @@ class ImportIT {
 
         assertSameDigest("objects", rows);
         assertSameDigest("tables", SAMPLES.resolve("lists.parquet"), SAMPLES.resolve("chunked-gzip.hdf5"));
-        try (Stream<Path> files = Files.walk(directory.resolve("cluster"))) {
-            for (Path log : files.filter(file -> file.toString().matches(".*\\.(log|jsonl)"))
-                    .toList()) {
-                assertThat(Files.readString(log))
-                        .doesNotContain(SeaweedServer.SECRET_ACCESS_KEY, SeaweedServer.ACCESS_KEY_ID);
-            }
-        }
+        assertThat(listLogFiles(directory.resolve("cluster").toFile()))
+                .isNotEmpty()
+                .allSatisfy(log -> assertThat(Files.readString(log.toPath()))
+                        .doesNotContain(SeaweedServer.SECRET_ACCESS_KEY, SeaweedServer.ACCESS_KEY_ID));
+    }
+
+    /** Unlike {@link Files#walk}, this tolerates the marker files that a running node deletes during the listing. */
+    private static Stream<File> listLogFiles(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? Stream.of(file).filter(candidate -> candidate.getName().matches(".*\\.(log|jsonl)"))
+                : Stream.of(children).flatMap(ImportIT::listLogFiles);
     }
 
     private static void importInputs(String dataset, InputFile... files) throws IOException {
