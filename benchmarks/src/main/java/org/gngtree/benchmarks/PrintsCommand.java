@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ClusterApi;
@@ -25,8 +27,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "prints", description = "Measures whole prints, each of which is thousands of kNN queries.")
 final class PrintsCommand implements Callable<Integer> {
-    /** The prints whose first probe is compared with a full scan. */
-    private static final int MAX_CHECK_COUNT = 64;
+    private static final Duration BUILD_POLL_INTERVAL = Duration.ofMillis(200);
 
     @Mixin
     private final ConnectionOptions connection = new ConnectionOptions();
@@ -46,6 +47,17 @@ final class PrintsCommand implements Callable<Integer> {
     @Option(names = "--warm-up-rounds", description = "The rounds before those.")
     private int warmUpRoundCount = 3;
 
+    @Option(
+            names = "--during-build",
+            description = "After the warm-up, wait for a build, and measure one round that lasts until its end.")
+    private boolean duringBuild;
+
+    @Option(names = "--check-count", description = "The prints whose first probe is compared with a full scan.")
+    private int checkCount = 64;
+
+    @Option(names = "--first-probe", description = "The index of the first probe; separate runs can avoid sharing any.")
+    private long nextProbe;
+
     @Option(names = "--probes", description = "The probes of a print. No two prints share one.")
     private int probeCount = 2900;
 
@@ -64,64 +76,95 @@ final class PrintsCommand implements Callable<Integer> {
         while (clients.size() < printCount) {
             clients.add(connection.createSpreadingClient(endpoints));
         }
+        for (int round = 0; round < warmUpRoundCount; round++) {
+            runRound(clients, probes);
+        }
         List<Outcome> measured = new ArrayList<>();
-        for (int round = 0; round < warmUpRoundCount + roundCount; round++) {
-            List<Outcome> outcomes = runRound(clients, probes, (long) round * printCount * probeCount);
-            if (round >= warmUpRoundCount) {
-                measured.addAll(outcomes);
-                double[] seconds =
-                        outcomes.stream().mapToDouble(Outcome::seconds).sorted().toArray();
-                System.out.println(ApiJson.MAPPER.writeValueAsString(
-                        new RoundReport(printCount, seconds[0], seconds[printCount / 2], seconds[printCount - 1])));
-            }
+        for (int round = 0; round < (duringBuild ? 1 : roundCount); round++) {
+            List<Outcome> outcomes = duringBuild ? runDuringBuild(api, clients, probes) : runRound(clients, probes);
+            measured.addAll(outcomes);
+            System.out.println(ApiJson.MAPPER.writeValueAsString(RoundReport.summarizeOutcomes(outcomes)));
         }
         long wrongCount = countWrongAnswers(api, measured);
         if (wrongCount > 0) {
             System.err.println("error: " + wrongCount + " answers differ from a full scan");
         }
-        return wrongCount == 0 ? 0 : 1;
+        return wrongCount == 0 && measured.stream().noneMatch(Outcome::failed) ? 0 : 1;
     }
 
-    private List<Outcome> runRound(List<GngTreeClient> clients, ProbeSource probes, long firstProbe)
-            throws InterruptedException {
-        float[][][] prints = new float[printCount][probeCount][];
-        for (int index = 0; index < printCount * probeCount; index++) {
-            prints[index / probeCount][index % probeCount] = probes.generateProbe(firstProbe + index, 1);
-        }
+    private List<Outcome> runRound(List<GngTreeClient> clients, ProbeSource probes) throws InterruptedException {
+        List<float[][]> prints =
+                Stream.generate(() -> generatePrint(probes)).limit(printCount).toList();
         List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
         for (float[][] print : prints) {
-            GngTreeClient client = clients.get(outcomes.size());
-            outcomes.add(CompletableFuture.supplyAsync(() -> searchPrint(client, print), Thread::startVirtualThread));
-            Thread.sleep(Duration.ofNanos((long) (intervalSeconds * 1e9)));
+            outcomes.add(startPrintAndSleep(clients.get(outcomes.size()), print));
         }
         return outcomes.stream().map(CompletableFuture::join).toList();
+    }
+
+    private List<Outcome> runDuringBuild(ClusterApi api, List<GngTreeClient> clients, ProbeSource probes)
+            throws InterruptedException {
+        BenchmarkCommand.printProgress("waiting for a build");
+        while (!hasUnfinishedBuild(api)) {
+            Thread.sleep(BUILD_POLL_INTERVAL);
+        }
+        List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+        do {
+            outcomes.add(startPrintAndSleep(clients.get(outcomes.size() % printCount), generatePrint(probes)));
+        } while (hasUnfinishedBuild(api));
+        return outcomes.stream().map(CompletableFuture::join).toList();
+    }
+
+    private boolean hasUnfinishedBuild(ClusterApi api) {
+        return api.listBuilds().stream()
+                .anyMatch(build -> build.dataset().equals(dataset.getName())
+                        && !build.state().isFinal());
+    }
+
+    private float[][] generatePrint(ProbeSource probes) {
+        float[][] print = new float[probeCount][];
+        Arrays.setAll(print, _ -> probes.generateProbe(nextProbe++, 1));
+        return print;
+    }
+
+    private CompletableFuture<Outcome> startPrintAndSleep(GngTreeClient client, float[][] print)
+            throws InterruptedException {
+        CompletableFuture<Outcome> outcome =
+                CompletableFuture.supplyAsync(() -> searchPrint(client, print), Thread::startVirtualThread);
+        Thread.sleep(Duration.ofNanos((long) (intervalSeconds * 1e9)));
+        return outcome;
     }
 
     private Outcome searchPrint(GngTreeClient client, float[][] print) {
         QueryRequest first = QueryRequest.createKnn(print[0], k);
         long startNanos = System.nanoTime();
         Answer answer = null;
-        if (groupColumn == null) {
-            answer = client.runKnnQueries(dataset.getName(), first, print).getFirst();
-        } else {
-            client.findCandidates(
-                    dataset.getName(),
-                    CandidatesRequest.createBuilder(print, GroupBy.fromColumn(groupColumn))
-                            .setK(k)
-                            .build());
+        boolean failed = false;
+        try {
+            if (groupColumn == null) {
+                answer = client.runKnnQueries(dataset.getName(), first, print).getFirst();
+            } else {
+                client.findCandidates(
+                        dataset.getName(),
+                        CandidatesRequest.createBuilder(print, GroupBy.fromColumn(groupColumn))
+                                .setK(k)
+                                .build());
+            }
+        } catch (ApiException exception) {
+            System.err.println("error: a print failed: " + exception.getMessage());
+            failed = true;
         }
-        return new Outcome((System.nanoTime() - startNanos) / 1e9, first, answer);
+        return new Outcome((System.nanoTime() - startNanos) / 1e9, first, answer, failed);
     }
 
     /** Checks the answers of the last version, which a rebuild has not retired. */
     private long countWrongAnswers(ClusterApi api, List<Outcome> outcomes) {
-        Long version = outcomes.getLast().answer == null
-                ? null
-                : outcomes.getLast().answer.version();
+        long version = api.getDataset(dataset.getName()).versions().getLast().version();
         List<Outcome> checked = outcomes.stream()
-                .filter(outcome -> outcome.answer != null && Objects.equals(outcome.answer.version(), version))
-                .limit(Math.min(MAX_CHECK_COUNT, QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k))
+                .filter(outcome -> outcome.answer != null && outcome.answer.version() == version)
+                .limit(Math.min(checkCount, QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k))
                 .toList();
+        BenchmarkCommand.printProgress("comparing " + checked.size() + " answers with a full scan");
         if (checked.isEmpty()) {
             return 0;
         }
@@ -135,9 +178,29 @@ final class PrintsCommand implements Callable<Integer> {
                 .count();
     }
 
-    /** The time of one print, and its first probe with its answer, which is null for a candidates request. */
+    /** The time of one print, and its first probe with its answer, which a candidates request or a failure lacks. */
     private record Outcome(
-            double seconds, QueryRequest query, @Nullable Answer answer) {}
+            double seconds, QueryRequest query, @Nullable Answer answer, boolean failed) {}
 
-    private record RoundReport(int printCount, double minSeconds, double medianSeconds, double maxSeconds) {}
+    /** A failed print counts with the time until its error. {@code seconds} is in the order of the prints' starts. */
+    private record RoundReport(
+            int printCount,
+            long errorCount,
+            double minSeconds,
+            double medianSeconds,
+            double maxSeconds,
+            double[] seconds) {
+        static RoundReport summarizeOutcomes(List<Outcome> outcomes) {
+            double[] seconds = outcomes.stream().mapToDouble(Outcome::seconds).toArray();
+            double[] sorted = Arrays.stream(seconds).sorted().toArray();
+            long errorCount = outcomes.stream().filter(Outcome::failed).count();
+            return new RoundReport(
+                    sorted.length,
+                    errorCount,
+                    sorted[0],
+                    sorted[sorted.length / 2],
+                    sorted[sorted.length - 1],
+                    seconds);
+        }
+    }
 }
