@@ -55,6 +55,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [dataset-revisions](dataset-revisions.md) | Snapshots, and a revision that no answer goes below |
 | | [deletion](deletion.md) | Edit files, masks, and when a deletion is complete |
 | | [erasure](erasure.md) | Compaction, proof that files are gone, and restored catalogs |
+| | [named-tokens](named-tokens.md) | Tokens in the catalog, revoked like deleted rows |
 | | [read-lease](read-lease.md) | Bounding stale reads, also without a leader and while workers change |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [lost-input](lost-input.md) | Restoring lost chunks, and checking the input before a deletion |

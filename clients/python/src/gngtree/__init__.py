@@ -8,6 +8,7 @@ from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, Unavaila
 from ._orphans import OrphanedFile, OrphanList, Orphans
 from ._records import Build, DatasetStatus, ImportedFile, OpenImport, Version
 from ._results import Hits, Neighbors
+from ._tokens import Token, Tokens
 
 __all__ = [
     "ApiError",
@@ -29,6 +30,8 @@ __all__ = [
     "OrphanList",
     "OrphanedFile",
     "Orphans",
+    "Token",
+    "Tokens",
     "UnavailableError",
     "Version",
 ]

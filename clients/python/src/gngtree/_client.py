@@ -14,6 +14,7 @@ from ._orphans import Orphans
 from ._records import Build, DatasetStatus, OpenImport, parse_build, parse_dataset_status, parse_open_import
 from ._request import Request, create_write
 from ._revisions import KnownRevisions
+from ._tokens import Tokens
 
 _BUILD_POLL_INTERVAL_SECONDS = 0.25
 
@@ -26,7 +27,7 @@ class Client:
 
     Args:
         endpoints: Base URLs of any nodes, as a sequence or separated by commas. Default: GNGTREE_ENDPOINT.
-        token: The contents of admin.token or query.token. Default: GNGTREE_TOKEN.
+        token: A named token, or the contents of admin.token or query.token. Default: GNGTREE_TOKEN.
         ca_certificate: The path of the cluster's ca.pem. Default: GNGTREE_CA_CERTIFICATE.
         request_timeout: Seconds that one attempt may take.
         failover_timeout: Seconds that a node may answer neither the request nor a liveness probe.
@@ -100,6 +101,10 @@ class Client:
     def get_orphans(self) -> Orphans:
         """Returns a handle for the files that a restore or a forced recovery has dropped from the catalog."""
         return Orphans(self._caller)
+
+    def get_tokens(self) -> Tokens:
+        """Returns a handle for the named tokens."""
+        return Tokens(self._caller)
 
     def finalize_upgrade(self) -> int:
         """Raises the feature level once all nodes run the new release, and returns it. This cannot be undone."""

@@ -18,5 +18,6 @@ public interface ClusterApi
                 MemberApi,
                 OrphanApi,
                 UpgradeApi,
+                TokenApi,
                 RecoveryApi,
                 VectorFileApi {}

@@ -88,6 +88,7 @@ public final class Main {
                 () -> new CommandLine(new DatasetCommands(console)).addSubcommand(new ImportCommand(console)));
         factories.put("import", () -> new OpenImportCommands(console));
         factories.put("build", () -> new BuildCommands(console));
+        factories.put("token", () -> new TokenCommands(console));
         factories.put("schedule", () -> new ScheduleCommands(console));
         factories.put("query", () -> new QueryCommand.Search(console));
         factories.put("candidates", () -> new CandidatesCommand(console));

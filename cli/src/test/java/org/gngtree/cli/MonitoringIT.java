@@ -137,6 +137,7 @@ class MonitoringIT {
                         .hasSize(2);
             }
             api.callOperation("getRow", "", 200, "tiny", 10);
+            callTokenOperations(api);
             api.callOperation("runScan", query, 200, "tiny");
             api.callOperation("runScanBatch", "{\"queries\": [" + query + "]}", 200, "tiny");
             api.callOperation("setSchedule", "{\"cron\": \"0 2 29 2 *\"}", 200, "tiny");
@@ -188,6 +189,15 @@ class MonitoringIT {
         assertThat(Path.of(nodes.get(0).get("data_directory").asString(), "audit", "changes.jsonl"))
                 .content()
                 .contains("\"method\":\"DELETE\",\"route\":\"/v1/datasets/{name}\"");
+    }
+
+    private static void callTokenOperations(OpenApiChecker api) throws Exception {
+        api.callOperation(
+                "createToken",
+                "{\"name\": \"a\", \"role\": \"query\", \"datasets\": [\"tiny\"], \"expiry_time\": \"2999-01-01T00:00:00Z\"}",
+                200);
+        api.callOperation("listTokens", "", 200);
+        api.callOperation("submitRevocation", "", 202, "a");
     }
 
     private static void callDeletionOperations(OpenApiChecker api) throws Exception {

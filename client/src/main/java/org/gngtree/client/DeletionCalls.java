@@ -1,13 +1,10 @@
 package org.gngtree.client;
 
-import java.util.concurrent.TimeUnit;
-import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionApi;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErasureStatus;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +21,7 @@ public sealed interface DeletionCalls extends DeletionApi permits GngTreeClient 
     default Deletion awaitDeletion(Deletion submitted) {
         Deletion deletion = submitted;
         while (deletion.state() == Deletion.State.PENDING) {
-            try {
-                TimeUnit.SECONDS.sleep(1);
-            } catch (InterruptedException exception) {
-                Thread.currentThread().interrupt();
-                throw new ApiException(
-                        ErrorCode.UNAVAILABLE,
-                        "interrupted while the deletion of revision " + deletion.revision() + " was pending",
-                        exception);
-            }
+            Polling.waitInterval("the deletion of revision " + deletion.revision());
             deletion = getDeletion(deletion.dataset(), deletion.revision());
         }
         return deletion;

@@ -25,6 +25,7 @@ public final class GngTreeClient
                 ScheduleCalls,
                 VectorFileCalls,
                 UpgradeCalls,
+                TokenCalls,
                 QueryCalls,
                 CandidatesCalls,
                 MemberCalls,

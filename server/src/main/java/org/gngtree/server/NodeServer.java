@@ -195,6 +195,7 @@ public final class NodeServer {
         warmUp.startNode(clusterNode);
         ApiServer.start(
                 clusterNode.getApi(),
+                clusterNode.getTokenAuthority(),
                 new NodeMonitors(
                         clusterNode.getQueryCounters(),
                         new RequestCounters(),

@@ -45,6 +45,7 @@ abstract class DashboardFixture {
         auditLog = AuditLog.start(Files.createDirectory(directory.resolve("audit")), AuditLog.DEFAULT_MAX_FILE_BYTES);
         server = ApiServer.start(
                 api.createProxy(),
+                null,
                 new NodeMonitors(
                         new QueryCounters("coordinator-0"),
                         new RequestCounters(),

@@ -39,9 +39,10 @@ import org.pcollections.TreePMap;
  *     highest with which a file was added since. Null until {@link MemberCommands.InitializeReplicaCount}
  * @param requiredRecovery the record of a loss of committed commands, or null if none was ever detected
  * @param epochStart the record of the latest forced recovery, or null if there was none since format 5
- * @param unrecordedChange the revision of the last change of the versions or the dataset revisions, until a {@link RecordCommit} covers it
+ * @param unrecordedChange the revision of the last change of the versions, the dataset revisions or the tokens, until a {@link RecordCommit} covers it
  * @param orphanReports the last report of each member that has sent one
  * @param shardLayouts by the id of a running build or a retained version's build
+ * @param tokens the named tokens, by name
  */
 public record Catalog(
         long revision,
@@ -63,7 +64,8 @@ public record Catalog(
         @Nullable BeginEpoch epochStart,
         @Nullable Long unrecordedChange,
         SortedMap<String, OrphanReport> orphanReports,
-        SortedMap<Long, ShardLayout> shardLayouts) {
+        SortedMap<Long, ShardLayout> shardLayouts,
+        SortedMap<String, Token> tokens) {
 
     public static final int MAX_REPLICA_COUNT = 3;
 
@@ -89,6 +91,7 @@ public record Catalog(
             null,
             null,
             TreePMap.empty(),
+            TreePMap.empty(),
             TreePMap.empty());
 
     /** Converts decoded maps once, so that an unchanged map keeps its identity across revisions. */
@@ -109,6 +112,7 @@ public record Catalog(
         // Absent before format 6.
         orphanReports = TreePMap.fromSortedMap(Objects.requireNonNullElse(orphanReports, TreePMap.empty()));
         shardLayouts = TreePMap.fromSortedMap(Objects.requireNonNullElse(shardLayouts, TreePMap.empty()));
+        tokens = TreePMap.fromSortedMap(Objects.requireNonNullElse(tokens, TreePMap.empty()));
     }
 
     public Epoch findEpoch() {
@@ -210,6 +214,10 @@ public record Catalog(
 
     public Member requireMember(String name) {
         return requireFound(members.get(name), "node '" + name + "'");
+    }
+
+    public Token requireToken(String name) {
+        return requireFound(tokens.get(name), "token '" + name + "'");
     }
 
     public Blob requireBlob(String name) {

@@ -29,10 +29,12 @@ public final class CatalogEditor {
     private TreePMap<String, Dataset.Tombstone> tombstones;
     private TreePMap<String, OrphanReport> orphanReports;
     private TreePMap<Long, ShardLayout> shardLayouts;
+    private TreePMap<String, Token> tokens;
     private @Nullable Integer minReplicaCount;
     private @Nullable RequireRecovery requiredRecovery;
     private @Nullable BeginEpoch epochStart;
     private @Nullable Long unrecordedChange;
+    private boolean hasTokenChange;
     private RequestCommands.@Nullable ApplyRequest request;
 
     /** {@code countsRevisions} is false for a command of catalog format 5 or older. */
@@ -53,6 +55,7 @@ public final class CatalogEditor {
         tombstones = TreePMap.fromSortedMap(base.tombstones());
         orphanReports = TreePMap.fromSortedMap(base.orphanReports());
         shardLayouts = TreePMap.fromSortedMap(base.shardLayouts());
+        tokens = TreePMap.fromSortedMap(base.tokens());
         minReplicaCount = base.minReplicaCount();
         requiredRecovery = base.requiredRecovery();
         epochStart = base.epochStart();
@@ -85,13 +88,15 @@ public final class CatalogEditor {
                 epochStart,
                 unrecordedChange,
                 orphanReports,
-                shardLayouts);
+                shardLayouts,
+                tokens);
     }
 
-    /** Makes the command need a {@link RecordCommit} if it has added or retired a version, or changed or deleted a dataset. */
+    /** Makes the command need a {@link RecordCommit} if it has added or retired a version, or changed a dataset or a token. */
     void trackVersionChange() {
         if (VersionChanges.differsFrom(base, datasets, tombstones)
-                || !datasetRevisions.equals(base.datasetRevisions())) {
+                || !datasetRevisions.equals(base.datasetRevisions())
+                || hasTokenChange) {
             unrecordedChange = base.revision() + 1;
         }
     }
@@ -206,6 +211,15 @@ public final class CatalogEditor {
                 putBlob(blob);
             }
         }
+    }
+
+    void putToken(Token token) {
+        tokens = tokens.plus(token.definition().name(), token);
+        hasTokenChange |= !token.isAcknowledged();
+    }
+
+    void removeToken(String name) {
+        tokens = tokens.minus(name);
     }
 
     void putImport(Import changedImport) {

@@ -102,6 +102,7 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 catalog.epochStart(),
                 catalog.unrecordedChange(),
                 TreePMap.empty(),
+                TreePMap.empty(),
                 TreePMap.empty());
     }
 

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.DatasetSchema;
@@ -34,7 +33,6 @@ import org.gngtree.core.data.RowBlock;
  * the chunks, which become visible together through one catalog command.
  */
 public final class ImportService {
-    private static final Pattern DATASET_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
     private static final int MIN_CHUNKS_PER_WORKER = 8;
     private static final int MIN_CHUNK_SIZE_DIVISOR = 32;
     /** So many labels of the maximum size fit one request. */
@@ -210,11 +208,7 @@ public final class ImportService {
 
     /** Validates {@code request}. */
     ImportCommands.BeginImport createCommand(String dataset, ImportRequest request, String key, String parameters) {
-        if (!DATASET_NAME.matcher(dataset).matches()) {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "a dataset name has 1 to 128 letters, digits, '.', '_' or '-', and starts with a letter or digit");
-        }
+        Arguments.checkName("dataset", dataset);
         return new ImportCommands.BeginImport(
                 key,
                 parameters,

@@ -16,6 +16,8 @@ import org.gngtree.cluster.catalog.DatasetEdits;
 import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.Token;
+import org.gngtree.cluster.catalog.TokenCommands;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
@@ -25,7 +27,7 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, during one leader term, when no node can answer without a committed edit: a majority of the workers has applied it, and every
+ * Decides, during one leader term, when no node can answer without a committed edit or token change: a majority of the workers has applied it, and every
  * other node has applied it too or has lost its {@link ReadLease} since. A new leader starts these waits again. Thread-safe.
  */
 public final class EditAcknowledger {
@@ -64,7 +66,7 @@ public final class EditAcknowledger {
         node.scheduler().startThread(() -> {
             while (leadership.isCurrent()) {
                 Catalog catalog = leadership.getCatalog();
-                if (!findPendingRevisions(catalog).isEmpty()) {
+                if (!findPendingRevisions(catalog).isEmpty() || findPendingTokenRevision(catalog) > 0) {
                     nextEvent.complete(true);
                 }
                 leadership.awaitChange(catalog.revision(), RETRY_DELAY);
@@ -106,12 +108,15 @@ public final class EditAcknowledger {
     private void advanceRounds() {
         Catalog catalog = leadership.getCatalog();
         SortedMap<String, Long> pendingRevisions = findPendingRevisions(catalog);
-        if (pendingRevisions.isEmpty()) {
+        long tokenRevision = findPendingTokenRevision(catalog);
+        if (pendingRevisions.isEmpty() && tokenRevision == 0) {
             rounds.clear();
             return;
         }
-        if (rounds.isEmpty() || !rounds.getLast().editRevisions.entrySet().containsAll(pendingRevisions.entrySet())) {
-            rounds.add(new Round(catalog, pendingRevisions));
+        if (rounds.isEmpty()
+                || rounds.getLast().tokenRevision < tokenRevision
+                || !rounds.getLast().editRevisions.entrySet().containsAll(pendingRevisions.entrySet())) {
+            rounds.add(new Round(catalog, pendingRevisions, tokenRevision));
         }
         Round last = rounds.getLast();
         for (Member member : catalog.members().values()) {
@@ -123,7 +128,7 @@ public final class EditAcknowledger {
         rounds.forEach(round -> round.checkMajority(catalog));
         for (int index = rounds.size() - 1; index >= 0; index--) {
             if (rounds.get(index).isFinished(catalog)) {
-                leadership.commitCommand(new EditCommands.AcknowledgeEdits(rounds.get(index).editRevisions));
+                rounds.get(index).commitAcknowledgements();
                 rounds.subList(0, index + 1).clear();
                 return;
             }
@@ -154,6 +159,15 @@ public final class EditAcknowledger {
         return revisions;
     }
 
+    /** Returns the catalog revision of the last unacknowledged token change, or 0. */
+    private static long findPendingTokenRevision(Catalog catalog) {
+        return catalog.tokens().values().stream()
+                .filter(token -> !token.isAcknowledged())
+                .mapToLong(Token::changeRevision)
+                .max()
+                .orElse(0);
+    }
+
     /** Asks for the edits of {@code dataset} up to {@code revision}. */
     public record AwaitRequest(String dataset, long revision) {}
 
@@ -161,16 +175,27 @@ public final class EditAcknowledger {
     private final class Round {
         private final HistoryPosition position;
         private final SortedMap<String, Long> editRevisions;
+        private final long tokenRevision;
 
         /** A node that is removed later can still have a lease. */
         private final Set<String> memberNames;
 
         private @Nullable Long majorityNanoTime;
 
-        Round(Catalog catalog, SortedMap<String, Long> editRevisions) {
+        Round(Catalog catalog, SortedMap<String, Long> editRevisions, long tokenRevision) {
             position = catalog.findPosition();
             memberNames = catalog.members().keySet();
             this.editRevisions = editRevisions;
+            this.tokenRevision = tokenRevision;
+        }
+
+        void commitAcknowledgements() {
+            if (!editRevisions.isEmpty()) {
+                leadership.commitCommand(new EditCommands.AcknowledgeEdits(editRevisions));
+            }
+            if (tokenRevision > 0) {
+                leadership.commitCommand(new TokenCommands.AcknowledgeTokens(tokenRevision));
+            }
         }
 
         boolean isAppliedBy(String name) {

@@ -98,6 +98,7 @@ public final class ClusterNode {
     private final QuorumRead quorumRead;
     private final ClusterAdoption adoption;
     private final QueryCounters queryCounters;
+    private final NodeTokenApi tokens;
     private final ClusterApi api;
 
     /** Creates a node. {@code log} is given for a coordinator and null for a worker. */
@@ -168,7 +169,9 @@ public final class ClusterNode {
         queryCounters = new QueryCounters(self.name());
         QueryService queries = new QueryService(node, catalogReader, manifests, rows.getInputRows());
         EditCommitter editCommitter = new EditCommitter(node, store, replicator, edits);
+        tokens = new NodeTokenApi(node, readLease);
         api = CompositeApi.combineImplementations(
+                tokens,
                 new NodeImportApi(
                         node,
                         IngestServices.create(
@@ -283,6 +286,10 @@ public final class ClusterNode {
 
     public RevocationTracker getRevocationTracker() {
         return revocationTracker;
+    }
+
+    public TokenAuthority getTokenAuthority() {
+        return tokens;
     }
 
     public ClusterApi getApi() {

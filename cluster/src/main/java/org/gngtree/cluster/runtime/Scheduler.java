@@ -21,6 +21,7 @@ public interface Scheduler {
     /** Returns wall clock time, which is used only for reporting and for cron schedules. */
     long getEpochMillis();
 
+    /** Outside a simulation the value is cryptographically strong, since tokens are made of it. */
     long getRandomLong();
 
     /** Returns how many tasks of one {@link WorkClass} can use a processor at the same time. */

@@ -1,10 +1,12 @@
 package org.gngtree.server.http;
 
-import java.util.Objects;
+import java.util.List;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.TokenStatus;
+import org.gngtree.cluster.node.TokenAuthority;
 import org.gngtree.server.config.NodeAddress;
 import org.gngtree.server.config.SecurityConfiguration;
 import org.jspecify.annotations.Nullable;
@@ -15,48 +17,66 @@ final class AccessControl {
     private static final int TOKEN_ID_LENGTH = 12;
 
     private final @Nullable SecurityConfiguration security;
+    private final TokenAuthority authority;
 
-    AccessControl(@Nullable SecurityConfiguration security) {
+    AccessControl(@Nullable SecurityConfiguration security, TokenAuthority authority) {
         this.security = security;
+        this.authority = authority;
     }
 
-    /** The comparison need not take constant time, because it can reveal only the hash of a random token. */
-    Caller identifyCaller(Request request) {
-        if (security == null) {
-            return Caller.LOCAL;
+    /**
+     * Throws for a named token that is not valid, also in a cluster without tokens. The comparison need not take constant time,
+     * because it can reveal only the hash of a random token.
+     */
+    Caller identifyCaller(Request request, Role requiredRole) {
+        String secret = findBearerToken(request);
+        if (secret == null || requiredRole == Role.ANONYMOUS) {
+            return security == null ? Caller.LOCAL : Caller.ANONYMOUS;
         }
-        String header = request.getHeaders().get(HttpHeader.AUTHORIZATION);
-        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-            return Caller.ANONYMOUS;
+        String hash = SecurityConfiguration.hashToken(secret);
+        String tokenId = hash.substring(0, TOKEN_ID_LENGTH);
+        if (security != null && security.adminTokenHashes().contains(hash)) {
+            return new Caller(Role.ADMIN, tokenId, null, null);
         }
-        String hash = SecurityConfiguration.hashToken(
-                header.substring(BEARER_PREFIX.length()).strip());
-        if (security.adminTokenHashes().contains(hash)) {
-            return new Caller(Role.ADMIN, hash.substring(0, TOKEN_ID_LENGTH));
+        if (security != null && security.queryTokenHashes().contains(hash)) {
+            return new Caller(Role.QUERY, tokenId, null, null);
         }
-        if (security.queryTokenHashes().contains(hash)) {
-            return new Caller(Role.QUERY, hash.substring(0, TOKEN_ID_LENGTH));
+        if (secret.startsWith(TokenAuthority.SECRET_PREFIX)) {
+            TokenStatus token = authority.verifySecret(secret);
+            return new Caller(Role.valueOf(token.role().name()), tokenId, token.name(), token.datasets());
         }
-        return Caller.ANONYMOUS;
+        return security == null ? Caller.LOCAL : Caller.ANONYMOUS;
     }
 
     /** Throws unless {@code caller} has the role {@code requiredRole} or a higher one. */
     void checkAccess(Request request, Caller caller, Role requiredRole) {
         if (security == null) {
             checkSameSite(request);
-        } else if (caller.role() == Role.ANONYMOUS && requiredRole != Role.ANONYMOUS) {
-            String header = Objects.requireNonNullElse(request.getHeaders().get(HttpHeader.AUTHORIZATION), "");
+        }
+        if (caller.role() == Role.ANONYMOUS && requiredRole != Role.ANONYMOUS) {
             throw new ApiException(
                     ErrorCode.UNAUTHENTICATED,
-                    header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                    findBearerToken(request) != null
                             ? "the bearer token is not a token of this cluster"
                             : "this cluster requires the header 'Authorization: Bearer TOKEN'; the command line reads GNGTREE_TOKEN");
-        } else if (caller.role() == Role.QUERY && requiredRole == Role.ADMIN) {
+        }
+        if (caller.role().compareTo(requiredRole) < 0) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN,
-                    "%s %s requires an admin token, but the request has a query token"
-                            .formatted(request.getMethod(), request.getHttpURI().getPath()));
+                    "%s %s requires an admin token%s, but the request has %s token"
+                            .formatted(
+                                    request.getMethod(),
+                                    request.getHttpURI().getPath(),
+                                    requiredRole == Role.IMPORT ? " or an import token" : "",
+                                    caller.role() == Role.IMPORT ? "an import" : "a query"));
         }
+    }
+
+    private static @Nullable String findBearerToken(Request request) {
+        String header = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+        return header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? header.substring(BEARER_PREFIX.length()).strip()
+                : null;
     }
 
     /**
@@ -84,18 +104,25 @@ final class AccessControl {
     enum Role {
         ANONYMOUS,
         QUERY,
+        IMPORT,
         ADMIN
     }
 
     /**
      * The sender of a request.
      *
-     * @param tokenId the start of the token's hash in the configuration; null without a valid token
+     * @param tokenId the start of the token's hash; null without a valid token
+     * @param tokenName null unless it is a named token
+     * @param datasets null for all
      */
-    record Caller(Role role, @Nullable String tokenId) {
-        static final Caller ANONYMOUS = new Caller(Role.ANONYMOUS, null);
+    record Caller(
+            Role role,
+            @Nullable String tokenId,
+            @Nullable String tokenName,
+            @Nullable List<String> datasets) {
+        static final Caller ANONYMOUS = new Caller(Role.ANONYMOUS, null, null, null);
 
         /** Any caller of a cluster without tokens. */
-        static final Caller LOCAL = new Caller(Role.ADMIN, null);
+        static final Caller LOCAL = new Caller(Role.ADMIN, null, null, null);
     }
 }

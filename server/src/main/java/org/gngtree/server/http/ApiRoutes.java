@@ -19,6 +19,7 @@ final class ApiRoutes {
                         CandidatesRoutes.createRoutes(api),
                         OrphanRoutes.createRoutes(api),
                         UpgradeRoutes.createRoutes(api),
+                        TokenRoutes.createRoutes(api),
                         RecoveryRoutes.createRoutes(api),
                         VectorFileRoutes.createRoutes(api),
                         MemberRoutes.createRoutes(api))

@@ -8,6 +8,7 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.cluster.node.TokenAuthority;
 import org.gngtree.server.monitor.NodeMonitors;
 
 /**
@@ -26,7 +27,7 @@ public final class ApiServer implements AutoCloseable {
     private final Server server;
     private final ServerConnector connector;
 
-    private ApiServer(ClusterApi api, NodeMonitors monitors, HttpOptions options) {
+    private ApiServer(ClusterApi api, TokenAuthority authority, NodeMonitors monitors, HttpOptions options) {
         server = new Server(createThreadPool(options.limits()));
         connector = HttpConnectors.createConnector(server, options);
         server.addConnector(connector);
@@ -34,14 +35,16 @@ public final class ApiServer implements AutoCloseable {
         server.setHandler(new RequestHandler(
                 new Router(createRoutes(api, monitors)),
                 new AccessControl(
-                        options.security() == null ? null : options.security().tokens()),
+                        options.security() == null ? null : options.security().tokens(), authority),
+                new DatasetScope(api, authority),
                 new Admission(options.limits(), monitors.memory()),
                 new RequestMonitor(monitors)));
     }
 
     /** Returns once the server accepts requests. */
-    public static ApiServer start(ClusterApi api, NodeMonitors monitors, HttpOptions options) throws IOException {
-        var apiServer = new ApiServer(api, monitors, options);
+    public static ApiServer start(ClusterApi api, TokenAuthority authority, NodeMonitors monitors, HttpOptions options)
+            throws IOException {
+        var apiServer = new ApiServer(api, authority, monitors, options);
         try {
             apiServer.server.start();
         } catch (Exception exception) {

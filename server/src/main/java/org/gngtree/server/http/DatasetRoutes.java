@@ -18,8 +18,9 @@ final class DatasetRoutes {
                         "DELETE /v1/datasets/{name}",
                         request -> api.deleteDataset(request.getString("name"), request.getIdempotencyKey())),
                 Route.createJson(
-                        "GET /v1/datasets/{name}/files",
-                        request -> Map.of("files", api.listFiles(request.getString("name")))),
+                                "GET /v1/datasets/{name}/files",
+                                request -> Map.of("files", api.listFiles(request.getString("name"))))
+                        .withImportRole(),
                 Route.createJson(
                         "DELETE /v1/datasets/{name}/files/{id}",
                         request -> api.removeFile(

@@ -17,8 +17,9 @@ final class DeletionRoutes {
                                 request.readJson(DeletionRequest.class),
                                 request.getIdempotencyKey())),
                 Route.createJson(
-                        "GET /v1/datasets/{name}/deletions/{revision}",
-                        request -> api.getDeletion(request.getString("name"), request.getLong("revision"))),
+                                "GET /v1/datasets/{name}/deletions/{revision}",
+                                request -> api.getDeletion(request.getString("name"), request.getLong("revision")))
+                        .withImportRole(),
                 Route.createJson(
                         "GET /v1/datasets/{name}/erasure", request -> api.getErasureStatus(request.getString("name"))),
                 Route.createJson(

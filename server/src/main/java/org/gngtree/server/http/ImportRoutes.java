@@ -2,6 +2,7 @@ package org.gngtree.server.http;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DigestRequest;
 import org.gngtree.api.GenerateRequest;
@@ -15,7 +16,18 @@ final class ImportRoutes {
     private ImportRoutes() {}
 
     static List<Route> createRoutes(ImportApi api) {
-        return List.of(
+        Route generation = Route.createJson(
+                "POST /v1/datasets/{name}/generate",
+                request -> api.generateDataset(
+                        request.getString("name"),
+                        request.readJson(GenerateRequest.class),
+                        request.getIdempotencyKey()));
+        return Stream.concat(createImportRoutes(api).map(Route::withImportRole), Stream.of(generation))
+                .toList();
+    }
+
+    private static Stream<Route> createImportRoutes(ImportApi api) {
+        return Stream.of(
                 Route.createJson(
                         "POST /v1/datasets/{name}/imports",
                         request -> api.beginImport(
@@ -58,12 +70,6 @@ final class ImportRoutes {
                         request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),
                 Route.createEmpty(
                         "DELETE /v1/imports/{id}",
-                        request -> api.abortImport(request.getLong("id"), request.getIdempotencyKey())),
-                Route.createJson(
-                        "POST /v1/datasets/{name}/generate",
-                        request -> api.generateDataset(
-                                request.getString("name"),
-                                request.readJson(GenerateRequest.class),
-                                request.getIdempotencyKey())));
+                        request -> api.abortImport(request.getLong("id"), request.getIdempotencyKey())));
     }
 }

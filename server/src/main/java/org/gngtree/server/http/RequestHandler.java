@@ -37,14 +37,21 @@ final class RequestHandler extends Handler.Abstract {
 
     private final Router router;
     private final AccessControl accessControl;
+    private final DatasetScope scope;
     private final Admission admission;
     private final RequestMonitor monitor;
     private final ActiveRequests activeRequests = new ActiveRequests();
     private final RefusalThrottle refusalThrottle = new RefusalThrottle(System.nanoTime());
 
-    RequestHandler(Router router, AccessControl accessControl, Admission admission, RequestMonitor monitor) {
+    RequestHandler(
+            Router router,
+            AccessControl accessControl,
+            DatasetScope scope,
+            Admission admission,
+            RequestMonitor monitor) {
         this.router = router;
         this.accessControl = accessControl;
+        this.scope = scope;
         this.admission = admission;
         this.monitor = monitor;
     }
@@ -81,13 +88,14 @@ final class RequestHandler extends Handler.Abstract {
 
     private void serveRoute(Route route, HttpExchange exchange, Response response, Callback callback) {
         Request request = response.getRequest();
-        AccessControl.Caller caller = accessControl.identifyCaller(request);
-        var call = new RequestMonitor.Call(route, caller, request, exchange);
+        var call = new RequestMonitor.Call(route, request, exchange);
         try {
+            AccessControl.Caller caller = accessControl.identifyCaller(request, route.role());
+            call.setCaller(caller);
             accessControl.checkAccess(request, caller, route.role());
             exchange.parseQueryParameters(route.queryParameters());
             if (route.loadClass() == Route.LoadClass.UNLIMITED) {
-                Object result = runOperation(route, exchange);
+                Object result = runOperation(route, exchange, caller);
                 byte[] body = result instanceof byte[] document ? document : ApiJson.MAPPER.writeValueAsBytes(result);
                 monitor.recordSuccess(call, result);
                 setHeaders(route, result, response);
@@ -104,7 +112,7 @@ final class RequestHandler extends Handler.Abstract {
                         connection::isOpen);
                 Object result;
                 try {
-                    result = context.<@Nullable Object>callAsCurrent(() -> runOperation(route, exchange));
+                    result = context.<@Nullable Object>callAsCurrent(() -> runOperation(route, exchange, caller));
                 } finally {
                     connection.stopChecks();
                 }
@@ -125,9 +133,11 @@ final class RequestHandler extends Handler.Abstract {
         }
     }
 
-    private static @Nullable Object runOperation(Route route, Exchange exchange) {
+    private @Nullable Object runOperation(Route route, Exchange exchange, AccessControl.Caller caller) {
         try {
-            return route.operation().apply(exchange);
+            return caller.datasets() == null
+                    ? route.operation().apply(exchange)
+                    : scope.runOperation(route, exchange, caller.datasets());
         } catch (ApiException error) {
             throw error;
         } catch (RuntimeException | Error failure) {

@@ -75,6 +75,7 @@ final class RequestMonitor {
                                 AuditEntry.FORMAT_VERSION,
                                 Instant.now(),
                                 call.caller.tokenId(),
+                                call.caller.tokenName(),
                                 call.caller.role().name().toLowerCase(Locale.ROOT),
                                 Request.getRemoteAddr(call.request),
                                 call.route.method(),
@@ -105,16 +106,19 @@ final class RequestMonitor {
     /** A routed request. */
     static final class Call {
         private final Route route;
-        private final AccessControl.Caller caller;
         private final Request request;
         private final HttpExchange exchange;
+        private AccessControl.Caller caller = AccessControl.Caller.ANONYMOUS;
         private @Nullable UUID attemptId;
 
-        Call(Route route, AccessControl.Caller caller, Request request, HttpExchange exchange) {
+        Call(Route route, Request request, HttpExchange exchange) {
             this.route = route;
-            this.caller = caller;
             this.request = request;
             this.exchange = exchange;
+        }
+
+        void setCaller(AccessControl.Caller newCaller) {
+            caller = newCaller;
         }
     }
 }

@@ -76,6 +76,10 @@ record Route(
         return withRole(AccessControl.Role.QUERY).withoutChanges();
     }
 
+    Route withImportRole() {
+        return withRole(AccessControl.Role.IMPORT);
+    }
+
     Route withoutChanges() {
         return new Route(method, path, queryParameters, role, loadClass, false, successStatus, contentType, operation);
     }

@@ -12,6 +12,7 @@ import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ScheduleStatus;
+import org.gngtree.api.TokenStatus;
 import org.gngtree.api.VerifyReport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * One line of the audit log. It holds neither a token nor a request body, nor an error message, which may quote one.
  *
  * @param tokenId the start of the token's SHA-256 hash; null without a valid token
+ * @param tokenName null unless it is a named token
  * @param route the path template, which {@code parameters} fills in
  * @param status null for an attempt
  * @param code null for a success
@@ -30,6 +32,7 @@ public record AuditEntry(
         int formatVersion,
         Instant time,
         @Nullable String tokenId,
+        @Nullable String tokenName,
         String role,
         String remoteAddress,
         String method,
@@ -50,7 +53,17 @@ public record AuditEntry(
             @Nullable Long importId,
             @Nullable String dataset,
             @Nullable Long version,
-            @Nullable Long hitCount) {
+            @Nullable Long hitCount,
+            @Nullable String tokenName) {
+
+        Result(
+                @Nullable Long buildId,
+                @Nullable Long importId,
+                @Nullable String dataset,
+                @Nullable Long version,
+                @Nullable Long hitCount) {
+            this(buildId, importId, dataset, version, hitCount, null);
+        }
         /** Returns null for a reply that names nothing of interest. */
         public static @Nullable Result summarizeResult(@Nullable Object reply) {
             return switch (reply) {
@@ -69,6 +82,7 @@ public record AuditEntry(
                             deletion.state() == Deletion.State.DRY_RUN ? null : deletion.deletedRowCount());
                 case DatasetStatus dataset -> new Result(null, null, dataset.name(), null, null);
                 case ScheduleStatus schedule -> new Result(null, null, schedule.dataset(), null, null);
+                case TokenStatus token -> new Result(null, null, null, null, null, token.name());
                 case VerifyReport report -> new Result(null, null, null, report.version(), null);
                 case Map<?, ?> wrapper
                 when wrapper.get("answers") instanceof List<?> answers -> summarizeBatch(answers);

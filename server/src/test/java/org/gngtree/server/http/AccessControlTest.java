@@ -11,6 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ClusterInitializer;
@@ -18,6 +21,7 @@ import org.gngtree.server.config.ConfigurationDirectory;
 import org.gngtree.server.config.NodeAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.DeserializationFeature;
 
 class AccessControlTest {
     private static final Set<String> QUERY_ROLE_ROUTES = Set.of(
@@ -30,6 +34,18 @@ class AccessControlTest {
             "GET /v1/datasets/1",
             "GET /v1/datasets/1/tree",
             "GET /v1/node");
+    private static final Set<String> IMPORT_ROLE_ROUTES = Set.of(
+            "POST /v1/datasets/1/imports",
+            "PUT /v1/imports/1/chunks/1?file=1",
+            "PUT /v1/imports/1/chunks/1/labels",
+            "POST /v1/imports/1/load",
+            "POST /v1/imports/1/commit",
+            "DELETE /v1/imports/1",
+            "GET /v1/imports",
+            "POST /v1/file-digests",
+            "GET /v1/datasets/1/file-identities",
+            "GET /v1/datasets/1/files",
+            "GET /v1/datasets/1/deletions/1");
 
     @Test
     void enforcesTokenRolesOnEveryRouteOverHttps(@TempDir Path directory) throws Exception {
@@ -43,8 +59,7 @@ class AccessControlTest {
 
         try (var fixture = new ApiFixture(security, ApiFixture.DEFAULT_LIMITS)) {
             for (Route route : ApiRoutes.createRoutes(null)) {
-                String requestLine = route.method() + " " + route.path().replaceAll("\\{\\w+}", "1")
-                        + (route.queryParameters().contains("file") ? "?file=1" : "");
+                String requestLine = createRequestLine(route);
                 fixture.calls.clear();
 
                 HttpResponse<String> anonymous = fixture.sendRequest(requestLine, "");
@@ -68,6 +83,60 @@ class AccessControlTest {
                         .isIn(200, 202, 204, 400);
             }
         }
+    }
+
+    @Test
+    void importTokenOpensOnlyTheRoutesOfQueriesAndImports() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            assertThat(listOpenRoutes(fixture, "gngt_IMPORT"))
+                    .containsExactlyInAnyOrderElementsOf(
+                            Stream.concat(QUERY_ROLE_ROUTES.stream(), IMPORT_ROLE_ROUTES.stream())
+                                    .toList());
+        }
+    }
+
+    @Test
+    void tokenWithDatasetsOpensNoRouteOfAnotherDatasetOrOfTheCluster() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            fixture.results.put(
+                    "getBuild",
+                    ApiJson.MAPPER
+                            .readerFor(BuildStatus.class)
+                            .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                            .readValue("{\"dataset\": \"1\"}"));
+            List<String> sharedRoutes = List.of(
+                    "GET /v1/datasets",
+                    "GET /v1/imports",
+                    "GET /v1/builds",
+                    "GET /v1/schedules",
+                    "GET /v1/node",
+                    "POST /v1/file-digests");
+
+            assertThat(listOpenRoutes(fixture, "gngt_ADMIN_2")).containsExactlyInAnyOrderElementsOf(sharedRoutes);
+            assertThat(listOpenRoutes(fixture, "gngt_ADMIN_1"))
+                    .containsExactlyInAnyOrderElementsOf(listOpenRoutes(fixture, "gngt_ADMIN").stream()
+                            .filter(line -> sharedRoutes.contains(line)
+                                    || line.matches("\\w+ /v1/(datasets|imports|builds)/1.*"))
+                            .toList());
+            assertProblem(
+                    fixture.sendRequest("GET /metrics", "", "Authorization", "Bearer gngt_ADMIN_1"),
+                    ErrorCode.FORBIDDEN,
+                    "only the datasets 1");
+        }
+    }
+
+    private static List<String> listOpenRoutes(ApiFixture fixture, String token) {
+        return ApiRoutes.createRoutes(null).stream()
+                .map(AccessControlTest::createRequestLine)
+                .filter(line -> fixture.sendRequest(line, "", "Authorization", "Bearer " + token)
+                                .statusCode()
+                        != 403)
+                .toList();
+    }
+
+    private static String createRequestLine(Route route) {
+        return route.method() + " " + route.path().replaceAll("\\{\\w+}", "1")
+                + (route.queryParameters().contains("file") ? "?file=1" : "");
     }
 
     @Test

@@ -29,7 +29,10 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Problem;
+import org.gngtree.api.TokenRole;
+import org.gngtree.api.TokenStatus;
 import org.gngtree.cluster.monitor.QueryCounters;
+import org.gngtree.cluster.node.TokenAuthority;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.system.NodeCredentials;
 import org.gngtree.cluster.system.SystemScheduler;
@@ -77,7 +80,8 @@ final class ApiFixture implements AutoCloseable {
                 AuditLog.start(auditDirectory, AuditLog.DEFAULT_MAX_FILE_BYTES),
                 new MemoryBudget(scheduler, HEAP_BYTES),
                 auditDirectory);
-        server = ApiServer.start(api, monitors, new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, security, limits));
+        server = ApiServer.start(
+                api, createAuthority(), monitors, new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, security, limits));
         endpoint = (security == null ? "http://" : "https://") + NodeAddress.LOOPBACK_HOST + ":" + server.getPort();
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         if (security != null) {
@@ -125,6 +129,28 @@ final class ApiFixture implements AutoCloseable {
         monitors.auditLog().close();
         Stream.of(auditDirectory.toFile().listFiles()).forEach(File::delete);
         auditDirectory.toFile().delete();
+    }
+
+    /** Knows the secrets {@code gngt_ROLE} and {@code gngt_ROLE_DATASET}. Import N belongs to the dataset named N. */
+    private static TokenAuthority createAuthority() {
+        return new TokenAuthority() {
+            @Override
+            public TokenStatus verifySecret(String secret) {
+                List<String> parts = List.of(secret.split("_", -1));
+                return new TokenStatus(
+                        "named",
+                        TokenRole.valueOf(parts.get(1)),
+                        parts.size() > 2 ? parts.subList(2, 3) : null,
+                        null,
+                        TokenStatus.State.ACTIVE,
+                        null);
+            }
+
+            @Override
+            public String findImportDataset(long importId) {
+                return Long.toString(importId);
+            }
+        };
     }
 
     private static List<Object> summarizeArguments(Object[] arguments) {

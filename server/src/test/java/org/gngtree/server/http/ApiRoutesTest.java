@@ -71,6 +71,9 @@ class ApiRoutesTest {
             DELETE /v1/datasets/d/pins/2 | '' | 200 | unpinVersion["d",2,"key"]
             GET /v1/cluster/upgrade | '' | 200 | getUpgradeStatus
                     POST /v1/cluster/finalize-upgrade | '' | 200 | finalizeUpgrade["key"]
+                    POST /v1/tokens | {"name":"n","role":"import","datasets":["d"]} | 200 | createToken[{"name":"n","role":"import","datasets":["d"]},"key"]
+                    GET /v1/tokens | '' | 200 | listTokens
+                    DELETE /v1/tokens/n | '' | 202 | submitRevocation["n","key"]
                     GET /v1/schedules | '' | 200 | listSchedules
                     POST /v1/datasets/d/builds | {"seed":2,"leaf_size":8} | 202 | submitBuild["d",{"seed":2,"leaf_size":8},"key"]
                     POST /v1/datasets/d/builds | '' | 202 | submitBuild["d",{},"key"]
@@ -209,7 +212,7 @@ class ApiRoutesTest {
     void namesThePortThatIsInUse() {
         var options = new HttpOptions(NodeAddress.LOOPBACK_HOST, fixture.getPort(), null, ApiFixture.DEFAULT_LIMITS);
 
-        assertThatThrownBy(() -> ApiServer.start(null, fixture.monitors, options))
+        assertThatThrownBy(() -> ApiServer.start(null, null, fixture.monitors, options))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("cannot listen on HTTP port 127.0.0.1:" + fixture.getPort());
     }

@@ -105,6 +105,7 @@ class AuditLogTest {
                 1,
                 Instant.EPOCH,
                 null,
+                null,
                 "admin",
                 "127.0.0.1",
                 "POST",

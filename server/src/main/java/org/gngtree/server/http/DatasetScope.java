@@ -1,0 +1,80 @@
+package org.gngtree.server.http;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildApi;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.OpenImport;
+import org.gngtree.api.ScheduleStatus;
+import org.gngtree.cluster.node.TokenAuthority;
+import org.jspecify.annotations.Nullable;
+
+/** Confines a token to its datasets. A route that this class does not know is closed to such a token. */
+final class DatasetScope {
+    /** The lists of these routes omit the entries of other datasets. */
+    private static final Set<String> LIST_PATHS = Set.of("/v1/datasets", "/v1/imports", "/v1/builds", "/v1/schedules");
+
+    /** Clients need these routes, which concern no dataset. */
+    private static final Set<String> SHARED_PATHS = Set.of("/v1/node", "/v1/file-digests");
+
+    private final BuildApi builds;
+    private final TokenAuthority authority;
+
+    DatasetScope(BuildApi builds, TokenAuthority authority) {
+        this.builds = builds;
+        this.authority = authority;
+    }
+
+    /** Runs the operation of {@code route} for a token that opens only {@code datasets}, or throws. */
+    @Nullable
+    Object runOperation(Route route, Exchange exchange, List<String> datasets) {
+        if (LIST_PATHS.contains(route.path()) && route.method().equals("GET")) {
+            Map<?, ?> wrapper =
+                    (Map<?, ?>) Objects.requireNonNull(route.operation().apply(exchange));
+            Map.Entry<?, ?> field = wrapper.entrySet().iterator().next();
+            return Map.of(
+                    field.getKey(),
+                    ((List<?>) field.getValue())
+                            .stream()
+                                    .filter(entry -> datasets.contains(getDataset(entry)))
+                                    .toList());
+        }
+        if (route.role() != AccessControl.Role.ANONYMOUS
+                && !SHARED_PATHS.contains(route.path())
+                && findDataset(route.path(), exchange)
+                        .filter(datasets::contains)
+                        .isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.FORBIDDEN, "the token opens only the datasets " + String.join(", ", datasets));
+        }
+        return route.operation().apply(exchange);
+    }
+
+    private Optional<String> findDataset(String path, Exchange exchange) {
+        if (path.startsWith("/v1/datasets/{name}")) {
+            return Optional.of(exchange.getString("name"));
+        }
+        if (path.startsWith("/v1/imports/{id}")) {
+            return Optional.of(authority.findImportDataset(exchange.getLong("id")));
+        }
+        return path.startsWith("/v1/builds/{id}")
+                ? Optional.of(builds.getBuild(exchange.getLong("id")).dataset())
+                : Optional.empty();
+    }
+
+    private static String getDataset(Object entry) {
+        return switch (entry) {
+            case DatasetStatus dataset -> dataset.name();
+            case OpenImport openImport -> openImport.dataset();
+            case BuildStatus build -> build.dataset();
+            case ScheduleStatus schedule -> schedule.dataset();
+            default -> throw new IllegalArgumentException(entry.getClass() + " belongs to no dataset");
+        };
+    }
+}

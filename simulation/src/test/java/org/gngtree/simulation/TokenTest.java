@@ -1,0 +1,185 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.TokenRequest;
+import org.gngtree.api.TokenRole;
+import org.gngtree.api.TokenStatus;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.node.TokenAuthority;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** Checks that no node accepts a revoked token, whatever has failed, on three coordinators and five workers. */
+class TokenTest {
+    private final Map<String, TokenAuthority> authorities = new HashMap<>();
+    private final ScriptedCluster scripted = new ScriptedCluster((descriptor, settings, runtime, log) -> {
+        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log);
+        authorities.put(descriptor.name(), node.getTokenAuthority());
+        node.start();
+        return node.getApi();
+    });
+    private final SimulatedCluster cluster = scripted.cluster;
+    private final Client client = scripted.client;
+
+    @Test
+    void everyNodeAppliesACreationAndARevocationBeforeTheReply() {
+        scripted.runUnchecked(() -> {
+            String secret = createToken("a", "first");
+            String repeatedSecret = createToken("a", "first");
+            assertOutcomeOnAllNodes(secret, "accepted");
+            assertOutcomeOnAllNodes(repeatedSecret, "accepted");
+            assertOutcomeOnAllNodes(secret + "0", "UNAUTHENTICATED");
+            assertThatThrownBy(() -> createToken("a", "second")).hasMessageContaining("token 'a' exists");
+
+            assertThat(revokeToken("a", "revocation")).isEqualTo(TokenStatus.State.REVOKED);
+            assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
+            assertOutcomeOnAllNodes(repeatedSecret, "UNAUTHENTICATED");
+            assertThatThrownBy(() -> createToken("a", "first")).hasMessageContaining("has been revoked since");
+
+            String laterSecret = createToken("a", "third");
+            revokeToken("a", "revocation");
+            assertOutcomeOnAllNodes(laterSecret, "accepted");
+            assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
+        });
+    }
+
+    @Test
+    void revocationIsPendingUntilAnIsolatedNodeRefusesTheToken() {
+        scripted.runUnchecked(() -> {
+            String secret = createToken("a", "first");
+            Runnable healing = cluster.getNetwork()
+                    .addPartition((source, target) -> source.equals("worker-0") != target.equals("worker-0"));
+            String unseenSecret = createToken("b", "second");
+            assertThat(verifySecret("worker-0", unseenSecret)).isEqualTo("UNAVAILABLE");
+
+            assertThat(revokeToken("a", "revocation")).isEqualTo(TokenStatus.State.REVOKING);
+            assertThat(verifySecret("worker-0", secret)).isEqualTo("accepted");
+            SimulatedNode leader =
+                    cluster.getNode(cluster.getLogGroup().findLeader().getName());
+            leader.getMachine().cutPower();
+            cluster.startNode(leader);
+            while (callWorker(ClusterApi::listTokens).getFirst().state() == TokenStatus.State.REVOKING) {
+                client.sleep(Duration.ofSeconds(1));
+            }
+            assertThat(verifySecret("worker-0", secret)).isEqualTo("UNAVAILABLE");
+
+            healing.run();
+            awaitOutcomeOnAllNodes(unseenSecret, "accepted");
+            assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
+        });
+    }
+
+    @Test
+    void restartOfAllNodesKeepsTokensAndRevocations() {
+        scripted.runUnchecked(() -> {
+            String revokedSecret = createToken("a", "first");
+            String secret = createToken("b", "second");
+            revokeToken("a", "revocation");
+
+            cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+            cluster.getNodes().forEach(cluster::startNode);
+            assertRefusedUntil(revokedSecret, () -> listOutcomes(secret).equals(Set.of("accepted")));
+        });
+    }
+
+    @Test
+    void restoredCatalogDoesNotReviveARevokedToken() {
+        scripted.runUnchecked(() -> {
+            String secret = createToken("a", "first");
+            Runnable restoreLog = cluster.backUpLog();
+            revokeToken("a", "revocation");
+
+            cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+            restoreLog.run();
+            cluster.getLogGroup().forceRecovery();
+            cluster.getNodes().forEach(cluster::startNode);
+            CompletableFuture<Void> adoption = client.startTask(scripted::adoptCluster);
+            assertRefusedUntil(
+                    secret, () -> adoption.isDone() && listOutcomes(secret).equals(Set.of("UNAUTHENTICATED")));
+
+            awaitOutcomeOnAllNodes(createToken("a", "second"), "accepted");
+        });
+    }
+
+    @Test
+    void tokenExpiresAtItsTime() {
+        scripted.runUnchecked(() -> {
+            Instant expiryTime = Instant.ofEpochMilli(cluster.getNode("worker-1")
+                            .getMachine()
+                            .getProcess()
+                            .getEpochMillis())
+                    .plusSeconds(60);
+            String secret = callWorker(
+                            api -> api.createToken(new TokenRequest("a", TokenRole.QUERY, null, expiryTime), null))
+                    .token();
+            assertOutcomeOnAllNodes(secret, "accepted");
+
+            client.sleep(Duration.ofSeconds(60));
+            assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
+            assertThat(callWorker(ClusterApi::listTokens).getFirst().state()).isEqualTo(TokenStatus.State.EXPIRED);
+        });
+    }
+
+    private String createToken(String name, String key) {
+        return callWorker(api -> api.createToken(new TokenRequest(name, TokenRole.QUERY, null, null), key))
+                .token();
+    }
+
+    private TokenStatus.State revokeToken(String name, String key) {
+        return callWorker(api -> api.submitRevocation(name, key)).state();
+    }
+
+    private <T> T callWorker(Function<ClusterApi, T> call) {
+        return client.callNode(cluster.getNode("worker-1"), call);
+    }
+
+    private String verifySecret(String nodeName, String secret) {
+        try {
+            authorities.get(nodeName).verifySecret(secret);
+            return "accepted";
+        } catch (ApiException error) {
+            return error.getCode().name();
+        }
+    }
+
+    private Set<String> listOutcomes(String secret) {
+        return cluster.getNodes().stream()
+                .map(node -> node.findApi() == null ? "not started" : verifySecret(node.getName(), secret))
+                .collect(Collectors.toSet());
+    }
+
+    private void assertOutcomeOnAllNodes(String secret, String expected) {
+        assertThat(listOutcomes(secret)).containsExactly(expected);
+    }
+
+    private void awaitOutcomeOnAllNodes(String secret, String expected) {
+        scripted.convergence.waitUntilResolved(
+                "token",
+                () -> listOutcomes(secret).equals(Set.of(expected))
+                        ? null
+                        : listOutcomes(secret).toString());
+    }
+
+    private void assertRefusedUntil(String secret, BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(listOutcomes(secret)).doesNotContain("accepted");
+            client.sleep(Duration.ofMillis(10));
+        }
+        assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
+    }
+}
