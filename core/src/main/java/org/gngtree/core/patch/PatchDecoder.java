@@ -10,6 +10,7 @@ import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.shard.IdColumn;
+import org.gngtree.core.shard.IndexDirectory;
 import org.gngtree.core.shard.IndexLayout;
 
 /**
@@ -18,7 +19,7 @@ import org.gngtree.core.shard.IndexLayout;
  */
 public final class PatchDecoder {
     private final int dimension;
-    private final int baseRowCount;
+    private int baseRowCount;
 
     /** The rows of the base, followed by the arrivals of one frame. */
     private final CodeTable table;
@@ -28,19 +29,21 @@ public final class PatchDecoder {
     /** The ids of the assembled rows since the last {@link PatchEncoder#IDS} operation. */
     private LongBuffer ids = LongBuffer.allocate(0);
 
-    /** Reads the rows of {@code base}, which is not used afterwards. */
+    /** Reads the rows of {@code base} in one pass. It is not used afterwards. */
     public PatchDecoder(ByteSource base, String baseInstanceId) throws IOException {
-        IndexLayout layout = IndexLayout.readFrom(base, baseInstanceId);
-        dimension = layout.dimension();
-        baseRowCount = BaseRows.countRows(layout);
+        IndexDirectory directory = IndexDirectory.readFrom(base, baseInstanceId);
+        dimension = IndexLayout.readDimension(directory);
+        int maxRowCount = Math.toIntExact(directory.summary().getRowCount());
         table = new CodeTable(
-                new CodeFrame(dimension, 0).getColumnCount(),
-                baseRowCount + PatchEncoder.countMaxArrivals(baseRowCount));
+                new CodeFrame(dimension, 0).getColumnCount(), maxRowCount + PatchEncoder.countMaxArrivals(maxRowCount));
+        IndexLayout layout = IndexLayout.readFrom(base, directory, (frame, position) -> {
+            base.readFully(position, ByteBuffer.wrap(allocateFrame(frame.getSize()), 0, frame.getSize()));
+            table.loadFrame(frame, frameBytes, baseRowCount);
+            baseRowCount += frame.getRowCount();
+        });
         int firstRow = 0;
         for (IndexLayout.Segment segment : layout.listSegments()) {
-            int size = segment.frame().getSize();
-            base.readFully(segment.position(), ByteBuffer.wrap(allocateFrame(size), 0, size));
-            table.loadFrame(segment.frame(), frameBytes, segment.ids(), firstRow);
+            table.setIds(firstRow, segment.ids());
             firstRow += segment.ids().length;
         }
     }

@@ -37,8 +37,8 @@ public final class PatchEncoder {
     /** Fewer saved bytes do not repay reading the base. */
     private static final double MAX_SIZE_FRACTION = 0.75;
 
-    /** The ids of both layouts and of the {@link BaseRows}, and the slots of those. */
-    private static final int ID_BYTES_PER_ROW = 40;
+    /** The ids of both layouts, and the slots of the {@link BaseRows}. */
+    private static final int ID_BYTES_PER_ROW = 32;
 
     private final ByteSource file;
     private final BaseRows baseRows;

@@ -22,13 +22,22 @@ import org.gngtree.core.io.SectionReader;
 public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
     /** Reads and verifies the nodes and the ids, but not the codes. */
     public static IndexLayout readFrom(ByteSource source, String instanceId) throws IOException {
-        IndexDirectory directory = IndexDirectory.readFrom(source, instanceId);
-        int dimension = directory.summary().decodeSubtrees().getFirst().region().centre().length;
+        return readFrom(source, IndexDirectory.readFrom(source, instanceId), (_, _) -> {});
+    }
+
+    /** Also passes each of the segments to {@code visitor} when the sequential read of {@code source} reaches it. */
+    public static IndexLayout readFrom(ByteSource source, IndexDirectory directory, FrameVisitor visitor)
+            throws IOException {
+        int dimension = readDimension(directory);
         List<SubtreeFrames> subtrees = new ArrayList<>();
         for (IndexDirectory.Entry entry : directory.entries()) {
-            subtrees.add(readSubtree(entry, source, dimension));
+            subtrees.add(readSubtree(entry, source, dimension, visitor));
         }
         return new IndexLayout(dimension, subtrees);
+    }
+
+    public static int readDimension(IndexDirectory directory) {
+        return directory.summary().decodeSubtrees().getFirst().region().centre().length;
     }
 
     /** Returns the segments of all subtrees. */
@@ -36,15 +45,17 @@ public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
         return subtrees.stream().flatMap(subtree -> subtree.segments.stream()).toList();
     }
 
-    private static SubtreeFrames readSubtree(IndexDirectory.Entry entry, ByteSource source, int dimension)
-            throws IOException {
+    private static SubtreeFrames readSubtree(
+            IndexDirectory.Entry entry, ByteSource source, int dimension, FrameVisitor visitor) throws IOException {
         SectionReader reader = entry.tree().openReader(source);
         IndexNode root = IndexNode.readFrom(Buffers.wrap(reader.readFrame()), dimension, 0);
         Map<Long, int[]> rowsByPosition = new LinkedHashMap<>();
         for (SegmentSpan span : SegmentSpan.divideNode(root).streamSegments().toList()) {
             int[] codedRows = listCodedRows(span, Buffers.wrap(reader.readFrame()), dimension);
             long position = reader.getPayloadPosition();
-            if (reader.skipFrame() == new CodeFrame(dimension, codedRows.length).getSize()) {
+            CodeFrame frame = new CodeFrame(dimension, codedRows.length);
+            if (reader.skipFrame() == frame.getSize()) {
+                visitor.visitFrame(frame, position);
                 rowsByPosition.put(position, codedRows);
             }
         }
@@ -69,6 +80,12 @@ public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
             }
         }
         return Arrays.copyOf(rows.array(), rows.position());
+    }
+
+    /** Receives the position of a {@link CodeFrame} in the file. */
+    @FunctionalInterface
+    public interface FrameVisitor {
+        void visitFrame(CodeFrame frame, long position) throws IOException;
     }
 
     /**
