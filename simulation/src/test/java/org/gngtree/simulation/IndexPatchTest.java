@@ -1,26 +1,31 @@
 package org.gngtree.simulation;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.ImportedFile;
+import org.gngtree.cluster.build.publish.CodebookFile;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Inheritance;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.KeptCodebooks;
@@ -33,7 +38,6 @@ import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.gngtree.simulation.workload.DatasetClient;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,14 +54,21 @@ class IndexPatchTest {
     @Test
     void replicasReceiveOnlyWhatTheyLackNightAfterNight() {
         AtomicLong copiedBytes = new AtomicLong();
-        observeMessages((_, method, isReply, size) -> copiedBytes.addAndGet(method.equals("blob.read") ? size : 0));
+        cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                copiedBytes.addAndGet(method.equals("blob.read") && !source.equals(target) ? size : 0);
+            }
+        });
         runWithVersion(() -> {
             List<Long> nightlyBytes = new ArrayList<>();
             for (int night = 0; night < 3; night++) {
                 copiedBytes.set(0);
+                int fileCount = Math.ceilDiv(listBlobs(BlobKind.INDEX).size(), Inheritance.SHARDS_PER_FILE);
                 buildVersion(ExecutionPlan.Codebooks.KEEP);
                 nightlyBytes.add(copiedBytes.get());
-                assertThat(listBlobs(BlobKind.CODEBOOKS)).hasSize(1);
+                assertThat(listBlobs(BlobKind.CODEBOOKS)).hasSize(fileCount);
             }
 
             copiedBytes.set(0);
@@ -85,7 +96,8 @@ class IndexPatchTest {
                     case "codes" ->
                         IntStream.range(0, 64).forEach(index -> file.invertByte(file.getSize() / 2 + index));
                     case "footer" -> file.invertByte(file.getSize() - 1);
-                    default -> file.replaceContents(readFile(bases.get((bases.indexOf(base) + 1) % bases.size())));
+                    default ->
+                        file.replaceContents(readFile(cluster, bases.get((bases.indexOf(base) + 1) % bases.size())));
                 }
             }
 
@@ -101,6 +113,9 @@ class IndexPatchTest {
     /** The receiver of the first such message loses power, and starts again. */
     @ParameterizedTest
     @CsvSource({
+        "build.store-codebooks, false",
+        "build.codebook-entry, false",
+        "build.codebook-entry, true",
         "build.codebooks, false",
         "build.codebooks, true",
         "blob.fetch, false",
@@ -114,7 +129,7 @@ class IndexPatchTest {
         runWithVersion(() -> {
             scripted.importer.uploadCorrelatedRows(ROW_COUNT / 200);
             CompletableFuture<SimulatedNode> victim = new CompletableFuture<>();
-            observeMessages((target, method, isReply, _) -> {
+            observeMessages((target, method, isReply) -> {
                 if (method.equals(crashMethod) && isReply == crashesOnReply) {
                     victim.complete(target);
                 }
@@ -180,38 +195,47 @@ class IndexPatchTest {
     }
 
     @Test
-    void noCodebookSurvivesTheRemovalOfAFile() {
+    void onlyTheCodebooksOfARemovedRowAreDropped() {
         runWithVersion(() -> {
-            ImportedFile file = scripted.dataset.getInput().getFiles().getFirst();
-            buildNight();
-            Set<Long> earlierHashes = listCodebookHashes(listBlobs(BlobKind.INDEX));
+            long rowId = ROW_COUNT / 70 + ROW_COUNT;
+            scripted.importer.uploadCorrelatedRows(1);
+            ImportedFile file = scripted.dataset.getInput().getFiles().getLast();
+            scripted.importer.uploadCorrelatedRows(ROW_COUNT / 200);
+            buildVersion(ExecutionPlan.Codebooks.TRAIN);
+            Map<Boolean, Set<Long>> hashesByExposure = listStoredCodebooks(cluster).stream()
+                    .collect(partitioningBy(
+                            codebook -> !codebook.isTrainedOnlyOn(id -> id != rowId),
+                            mapping(Codebook::getHash, toSet())));
+            assertThat(hashesByExposure.get(true)).hasSize(1);
             scripted.importer.removeFile(file);
 
             buildVersion(ExecutionPlan.Codebooks.KEEP);
 
-            assertThat(listBlobs(BlobKind.CODEBOOKS)).isEmpty();
-            assertThat(listCodebookHashes(listBlobs(BlobKind.INDEX))).doesNotContainAnyElementsOf(earlierHashes);
+            assertThat(listStoredCodebooks(cluster))
+                    .map(Codebook::getHash)
+                    .doesNotContainAnyElementsOf(hashesByExposure.get(true));
+            assertThat(listCodebookHashes(listBlobs(BlobKind.INDEX)))
+                    .containsAnyElementsOf(hashesByExposure.get(false));
             checkVersion();
         });
     }
 
+    /** The deleted rows have trained codebooks that a later version has kept, so their ids must be inherited too. */
     @Test
-    void noCodebookSurvivesADeletion() {
+    void noCodebookOfADeletedRowSurvives() {
         DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
-        Supplier<@Nullable Inheritance> latestInheritance = () -> scenario.cluster
-                .getCommittedCatalog()
-                .shardLayouts()
-                .lastEntry()
-                .getValue()
-                .inheritance();
         scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            scenario.buildVersion();
             scenario.deletePersons("p3");
+            Predicate<Codebook> isClean =
+                    codebook -> codebook.isTrainedOnlyOn(id -> !scenario.model.isDeleted(id, scenario.revision));
+            assertThat(listStoredCodebooks(scenario.cluster)).anyMatch(isClean.negate());
 
             scenario.buildVersion();
-            assertThat(latestInheritance.get()).isNull();
 
-            scenario.buildVersion();
-            assertThat(latestInheritance.get()).isNotNull();
+            assertThat(listStoredCodebooks(scenario.cluster)).isNotEmpty().allMatch(isClean);
+            scenario.awaitErasure();
         });
     }
 
@@ -269,22 +293,39 @@ class IndexPatchTest {
     }
 
     private Set<Long> listCodebookHashes(List<Blob> indexes) {
-        Set<Long> hashes = new HashSet<>();
-        for (Blob index : indexes) {
-            try {
-                KeptCodebooks.readFrom(new ArrayByteSource(readFile(index)), index.name())
-                        .candidates()
-                        .forEach(codebook -> hashes.add(codebook.getHash()));
-            } catch (IOException error) {
-                throw new UncheckedIOException(error);
-            }
-        }
-        return hashes;
+        return indexes.stream()
+                .flatMap(index -> readCodebooks(cluster, index).stream())
+                .map(Codebook::getHash)
+                .collect(toSet());
     }
 
-    private byte[] readFile(Blob blob) {
-        return scripted.listHolders(blob)
-                .getLast()
+    /** Returns the codebooks in all index files and codebook files that the catalog lists. */
+    private static List<Codebook> listStoredCodebooks(SimulatedCluster cluster) {
+        List<Codebook> codebooks = new ArrayList<>();
+        for (Blob blob : cluster.getCommittedCatalog().blobs().values()) {
+            if (BlobKind.INDEX.matchesName(blob.name())) {
+                codebooks.addAll(readCodebooks(cluster, blob));
+            } else if (BlobKind.CODEBOOKS.matchesName(blob.name())) {
+                CodebookFile.fromBytes(readFile(cluster, blob))
+                        .entries()
+                        .forEach(entry ->
+                                codebooks.addAll(KeptCodebooks.fromBytes(entry).candidates()));
+            }
+        }
+        return codebooks;
+    }
+
+    private static List<Codebook> readCodebooks(SimulatedCluster cluster, Blob index) {
+        try {
+            return KeptCodebooks.readFrom(new ArrayByteSource(readFile(cluster, index)), index.name())
+                    .candidates();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private static byte[] readFile(SimulatedCluster cluster, Blob blob) {
+        return cluster.getNode(blob.replicas().getLast())
                 .getMachine()
                 .getDisk()
                 .getFiles()
@@ -301,7 +342,7 @@ class IndexPatchTest {
             @Override
             public void observeMessage(
                     SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                observer.observeMessage(target, method, reply, size);
+                observer.observeMessage(target, method, reply);
             }
         });
     }
@@ -316,6 +357,6 @@ class IndexPatchTest {
 
     @FunctionalInterface
     private interface MessageObserver {
-        void observeMessage(SimulatedNode target, String method, boolean isReply, int size);
+        void observeMessage(SimulatedNode target, String method, boolean isReply);
     }
 }

@@ -55,13 +55,14 @@ public final class BuildServices {
         shuffle = new Shuffle(node, store, workspaces, recorder);
         levelTrainer = new LevelTrainer(files, workspaces, recorder);
         checkpoints = new CheckpointStore(node.scheduler(), transfer, replicator);
-        codebooks = new CodebookStore(node, store, transfer, replicator);
+        codebooks = new CodebookStore(files, transfer, replicator);
         shardBuilder = new ShardBuilder(
                 node,
                 workspaces,
                 store,
                 replicator,
                 new PatchTransfer(node, store, transfer, replicator),
+                codebooks,
                 shuffle,
                 recorder,
                 versionLoader);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.publish.CodebookStore;
 import org.gngtree.cluster.build.train.UpperTreeGrower;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
@@ -140,7 +141,7 @@ public final class ManifestRebuilder {
                         plan,
                         shardIndex,
                         new BitSet(),
-                        services.codebooks.loadForRepair(leadership.getCatalog(), index.name(), null),
+                        CodebookStore.findForRepair(leadership.getCatalog(), index.name(), null),
                         index)
                 .summary();
     }

@@ -3,6 +3,7 @@ package org.gngtree.cluster.build;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gngtree.cluster.build.publish.CodebookStore;
 import org.gngtree.cluster.build.publish.ShardResult;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.catalog.Blob;
@@ -71,7 +72,7 @@ public final class ShardRebuilder {
                     manifest.getPlan(),
                     shardIndex,
                     new BitSet(),
-                    services.codebooks.loadForRepair(catalog, blob.name(), manifest.getSummary(shardIndex)),
+                    CodebookStore.findForRepair(catalog, blob.name(), manifest.getSummary(shardIndex)),
                     isIndex ? blob : null);
             if (!isIndex) {
                 replaceShard(blob, worker, result, manifest.getSummary(shardIndex));

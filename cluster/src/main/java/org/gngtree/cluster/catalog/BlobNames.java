@@ -49,8 +49,8 @@ public final class BlobNames {
         return Long.parseLong(replacementName.split("-", -1)[4]);
     }
 
-    public static String getCodebooksName(long buildId, long contentHash) {
-        return getName(buildId, BlobKind.CODEBOOKS, 0, contentHash);
+    public static String getCodebooksName(long buildId, int fileIndex, long contentHash) {
+        return getName(buildId, BlobKind.CODEBOOKS, fileIndex, contentHash);
     }
 
     /** Returns the name of the partial file of {@code chunkName} whose rows have the row checksum {@code contentHash}. */

@@ -244,7 +244,7 @@ public final class CatalogEditor {
     void removeShardLayout(long buildId) {
         ShardLayout layout = shardLayouts.get(buildId);
         if (layout != null && layout.inheritance() != null) {
-            removeBlob(layout.inheritance().fileName());
+            layout.inheritance().fileNames().values().forEach(this::removeBlob);
         }
         shardLayouts = shardLayouts.minus(buildId);
     }

@@ -36,17 +36,14 @@ public record ShardLayout(
         return ShardPlan.fromBytes(tree, Base64.getDecoder().decode(encodedPlan));
     }
 
-    /** Records the layout of a running build, unless it has one. {@code codebooks} is the file of its inheritance. */
-    public record SaveShardLayout(
-            long buildId, ShardLayout layout, @Nullable Blob codebooks) implements Command {
+    /** Records the layout of a running build, unless it has one. {@code codebooks} are the files of its inheritance. */
+    public record SaveShardLayout(long buildId, ShardLayout layout, List<Blob> codebooks) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             BuildCommands.requireActiveBuild(editor, buildId);
             if (!editor.getBase().shardLayouts().containsKey(buildId)) {
                 editor.putShardLayout(buildId, layout);
-                if (codebooks != null) {
-                    editor.putBlob(codebooks);
-                }
+                codebooks.forEach(editor::putBlob);
             }
             return 0;
         }

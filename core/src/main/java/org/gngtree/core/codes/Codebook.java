@@ -1,6 +1,7 @@
 package org.gngtree.core.codes;
 
 import java.nio.ByteBuffer;
+import java.util.function.LongPredicate;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.RowGroups;
@@ -19,10 +20,22 @@ public final class Codebook {
     final Normalization normalization;
     final CodeGrid grid;
 
+    private final TrainingIds basisIds;
+
+    /** Empty if the grid was fitted to the rows of the basis. */
+    private final TrainingIds gridIds;
+
     /** 0 until it is computed. */
     private volatile long hash;
 
     Codebook(CodeBasis basis, Normalization normalization, CodeGrid grid) {
+        this(basis, normalization, grid, TrainingIds.NONE, TrainingIds.NONE);
+    }
+
+    private Codebook(
+            CodeBasis basis, Normalization normalization, CodeGrid grid, TrainingIds basisIds, TrainingIds gridIds) {
+        this.basisIds = basisIds;
+        this.gridIds = gridIds;
         this.basis = basis;
         this.normalization = normalization;
         this.grid = grid;
@@ -30,11 +43,24 @@ public final class Codebook {
 
     /** Trains on at most 2,048 evenly spaced rows of {@code sample}, which must have one. */
     public static Codebook trainCodebook(RowBlock sample) {
-        return fitGrid(CodeBasis.trainBasis(sample), sample);
+        return fitGrid(CodeBasis.trainBasis(sample), sample).withIds(TrainingIds.fromRows(sample), TrainingIds.NONE);
     }
 
-    /** Like {@link #trainCodebook}, with a given basis. */
-    public static Codebook fitGrid(CodeBasis basis, RowBlock sample) {
+    /** Like {@link #trainCodebook}, with the basis of this codebook. */
+    public Codebook refitGrid(RowBlock sample) {
+        return fitGrid(basis, sample).withIds(basisIds, TrainingIds.fromRows(sample));
+    }
+
+    /** Returns whether {@code predicate} holds for the id of each row that this codebook was trained on. */
+    public boolean isTrainedOnlyOn(LongPredicate predicate) {
+        return basisIds.matchesAll(predicate) && gridIds.matchesAll(predicate);
+    }
+
+    private Codebook withIds(TrainingIds newBasisIds, TrainingIds newGridIds) {
+        return new Codebook(basis, normalization, grid, newBasisIds, newGridIds);
+    }
+
+    private static Codebook fitGrid(CodeBasis basis, RowBlock sample) {
         return SegmentEncoder.fitCodebook(
                 basis,
                 sample,
@@ -58,14 +84,23 @@ public final class Codebook {
         return basis;
     }
 
-    /** Layout: uint8 bits per code, int32 size of the {@link CodeBasis}, the basis, and the result of {@link #writeGrid}. */
+    /**
+     * Layout: uint8 bits per code, int32 size of the {@link CodeBasis}, the basis, the {@link TrainingIds} of the basis and
+     * of the grid, and the result of {@link #writeGrid}.
+     */
     public byte[] toBytes() {
         byte[] basisBytes = basis.toBytes();
         return Buffers.encode(
-                1 + Integer.BYTES + basisBytes.length + getGridSize(basis.dimension),
-                buffer -> writeGrid(buffer.put((byte) BITS_PER_CODE)
-                        .putInt(basisBytes.length)
-                        .put(basisBytes)));
+                1
+                        + Integer.BYTES
+                        + basisBytes.length
+                        + basisIds.getSize()
+                        + gridIds.getSize()
+                        + getGridSize(basis.dimension),
+                buffer -> {
+                    buffer.put((byte) BITS_PER_CODE).putInt(basisBytes.length).put(basisBytes);
+                    writeGrid(gridIds.writeTo(basisIds.writeTo(buffer)));
+                });
     }
 
     /** Throws {@link IllegalArgumentException} if {@code bytes} has an invalid basis or grid. */
@@ -78,7 +113,9 @@ public final class Codebook {
         }
         byte[] basisBytes = new byte[buffer.getInt()];
         buffer.get(basisBytes);
-        return readGrid(CodeBasis.fromBytes(basisBytes), buffer);
+        TrainingIds basisIds = TrainingIds.readFrom(buffer);
+        TrainingIds gridIds = TrainingIds.readFrom(buffer);
+        return readGrid(CodeBasis.fromBytes(basisBytes), buffer).withIds(basisIds, gridIds);
     }
 
     /** Returns a non-cryptographic hash of {@link #toBytes}. */
@@ -87,7 +124,8 @@ public final class Codebook {
             ByteBuffer buffer = Buffers.wrap(toBytes());
             long partialHash = buffer.get();
             while (buffer.hasRemaining()) {
-                partialHash = Hashes.combine(partialHash, buffer.getInt());
+                partialHash = Hashes.combine(
+                        partialHash, buffer.remaining() < Integer.BYTES ? buffer.get() : buffer.getInt());
             }
             hash = partialHash;
         }
@@ -95,7 +133,7 @@ public final class Codebook {
     }
 
     public long getMemoryBytes() {
-        return basis.getMemoryBytes() + getGridSize(grid.steps().length);
+        return basis.getMemoryBytes() + basisIds.getSize() + gridIds.getSize() + getGridSize(grid.steps().length);
     }
 
     static int getGridSize(int dimension) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.core.codes.Codebook;
@@ -68,6 +69,20 @@ public record KeptCodebooks(List<Codebook> candidates) {
             codebooks.add(Codebook.fromBytes(bytes));
         }
         return new KeptCodebooks(codebooks);
+    }
+
+    /** Returns the candidates whose training rows all have an id for which {@code predicate} holds. */
+    public KeptCodebooks selectTrainedOn(LongPredicate predicate) {
+        return new KeptCodebooks(candidates.stream()
+                .filter(candidate -> candidate.isTrainedOnlyOn(predicate))
+                .toList());
+    }
+
+    /** Returns whether a subtree of the shard with {@code summary} uses a candidate. */
+    public boolean isUsedBy(ShardSummary summary) {
+        return summary.decodeSubtrees().stream()
+                .anyMatch(subtree ->
+                        candidates.stream().anyMatch(candidate -> candidate.getHash() == subtree.codebookHash()));
     }
 
     /** Gives each subtree the first candidate that suits it about as well as its codebook in {@code trained}, or else that one. */

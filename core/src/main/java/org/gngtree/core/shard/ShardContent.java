@@ -37,10 +37,7 @@ public record ShardContent(
             RowBlock sample = subtree.sampleRows(subtree.root(), CodeSegment.BLOCK_ROW_COUNT);
             boolean isShared = subtree.root().rowCount() < MIN_GRID_ROW_COUNT || common.fitsRows(sample);
             codebooks.add(
-                    isShared
-                            ? common
-                            : Codebook.fitGrid(
-                                    common.getBasis(), subtree.sampleRows(subtree.root(), GRID_SAMPLE_ROW_COUNT)));
+                    isShared ? common : common.refitGrid(subtree.sampleRows(subtree.root(), GRID_SAMPLE_ROW_COUNT)));
         }
         return codebooks;
     }

@@ -6,10 +6,10 @@ import java.util.List;
 import org.gngtree.core.data.Buffers;
 
 /**
- * The codebooks of all shards of one version. A kept codebook cannot be recomputed from the rows of a later version, so each version that
- * keeps any has such a file of its predecessor. The catalog has its checksum.
+ * The codebooks of consecutive shards of one version. A kept codebook cannot be recomputed from the rows of a later version, so each version
+ * that keeps any has such files of its predecessor. The catalog has their checksums.
  *
- * @param entries by shard index, {@link KeptCodebooks#toBytes}, or no bytes if no replica replied
+ * @param entries for each shard {@link KeptCodebooks#toBytes}, or no bytes if no replica replied
  */
 public record CodebookFile(List<byte[]> entries) {
     private static final int VERSION_INITIAL = 1;
@@ -24,7 +24,7 @@ public record CodebookFile(List<byte[]> entries) {
                 buffer -> entries.forEach(entry -> buffer.putInt(entry.length).put(entry)));
     }
 
-    static CodebookFile fromBytes(byte[] bytes) {
+    public static CodebookFile fromBytes(byte[] bytes) {
         ByteBuffer buffer = Buffers.wrapVersioned(bytes, "codebook file", VERSION_INITIAL);
         List<byte[]> entries = new ArrayList<>();
         while (buffer.hasRemaining()) {

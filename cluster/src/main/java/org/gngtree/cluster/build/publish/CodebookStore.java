@@ -2,16 +2,19 @@ package org.gngtree.cluster.build.publish;
 
 import static java.util.function.Predicate.not;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gngtree.cluster.build.source.SourceFiles;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -19,18 +22,20 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Inheritance;
 import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.edit.LiveRows;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
-import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.cluster.storage.ReplicaHealth;
+import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.io.Checksums;
 import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.shard.KeptCodebooks;
@@ -38,47 +43,171 @@ import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the codebooks of a version from its index files, and stores and loads {@link CodebookFile}s. Runs on the leader. */
+/**
+ * Stores the codebooks of a version's index files as {@link CodebookFile}s, and reads their entries. Workers collect and serve them, so that no
+ * codebook passes through the leader. See journal/codebook-files.md.
+ */
 public final class CodebookStore {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+    private static final RpcMethod<StoreRequest, StoredFile> STORE = RpcMethod.define(
+            "build.store-codebooks",
+            RpcMethod.Purpose.CONTROL,
+            RpcMethod.LONG_TIMEOUT,
+            StoreRequest.class,
+            StoredFile.class);
     private static final RpcMethod<ReadRequest, ReadReply> READ = RpcMethod.define(
-            "build.codebooks", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(30), ReadRequest.class, ReadReply.class);
+            "build.codebooks", RpcMethod.Purpose.CONTROL, CALL_TIMEOUT, ReadRequest.class, ReadReply.class);
+    private static final RpcMethod<Entry, byte[]> READ_ENTRY = RpcMethod.define(
+            "build.codebook-entry", RpcMethod.Purpose.CONTROL, CALL_TIMEOUT, Entry.class, byte[].class);
 
+    /** These calls have few siblings or none, so the maximum delay usually applies. */
     private static final HedgePolicy STRAGGLER_POLICY =
-            new HedgePolicy(Duration.ofSeconds(1), 4, Duration.ofSeconds(10));
+            new HedgePolicy(Duration.ofSeconds(1), 4, Duration.ofSeconds(3));
 
     private final NodeContext node;
-    private final BlobStore store;
-    private final BlobTransfer transfer;
+    private final SourceFiles files;
     private final BlobReplicator replicator;
 
-    public CodebookStore(NodeContext node, BlobStore store, BlobTransfer transfer, BlobReplicator replicator) {
-        this.node = node;
-        this.store = store;
-        this.transfer = transfer;
+    public CodebookStore(SourceFiles files, BlobTransfer transfer, BlobReplicator replicator) {
+        this.node = files.node();
+        this.files = files;
         this.replicator = replicator;
+        node.rpc().registerHandler(STORE, this::storeFile);
         node.rpc().registerHandler(READ, this::readLocalCodebooks);
+        node.rpc()
+                .registerHandler(
+                        READ_ENTRY,
+                        entry -> CodebookFile.fromBytes(transfer.loadBytes(entry.file.withReplicas(List.of())))
+                                .entries()
+                                .get(entry.index));
     }
 
-    /** Asks the replicas of each index file of {@code version} in the order of their health, with one call per worker and round. */
-    CodebookFile collectCodebooks(Catalog catalog, Version version) {
+    /** Starts to store the files that build {@code buildId} inherits from {@code version}, each on a worker that holds some of its shards. */
+    List<CompletableFuture<StoredFile>> startFiles(Catalog catalog, Version version, long buildId) {
         BuildKey key = catalog.getBuildKey(version.buildId());
-        byte[][] entries = new byte[version.shardCount()][0];
+        List<Blob> indexes = IntStream.range(0, version.shardCount())
+                .mapToObj(shard -> catalog.requireBlob(key.getIndexName(shard)))
+                .toList();
+        List<String> targets = node.peers().listTargetWorkers();
+        Set<String> targetSet = Set.copyOf(targets);
+        List<CompletableFuture<StoredFile>> results = new ArrayList<>();
+        for (int start = 0; start < indexes.size(); start += Inheritance.SHARDS_PER_FILE) {
+            List<Blob> group = indexes.subList(start, Math.min(indexes.size(), start + Inheritance.SHARDS_PER_FILE));
+            List<String> workers = Stream.concat(
+                            group.get(group.size() / 2).replicas().stream().filter(targetSet::contains),
+                            targets.stream().limit(1))
+                    .distinct()
+                    .toList();
+            StoreRequest request = new StoreRequest(buildId, catalog.revision(), results.size(), group);
+            results.add(node.tasks().forkTask(() -> callAny(workers, HedgePolicy.LARGE_QUERY, STORE, request)));
+        }
+        return results;
+    }
+
+    /** Returns the codebooks of {@code entry}, from any intact replica of its file. */
+    KeptCodebooks loadEntry(Entry entry) {
+        return KeptCodebooks.fromBytes(callAny(entry.file.replicas(), STRAGGLER_POLICY, READ_ENTRY, entry));
+    }
+
+    /** Returns the input for rebuilding a shard, or null if it kept no codebooks. {@code summary} is null if the manifest is lost too. */
+    public static @Nullable ParentShard findForRepair(
+            Catalog catalog, String indexName, @Nullable ShardSummary summary) {
+        ShardLayout layout = catalog.shardLayouts().get(BlobNames.getOwnerId(indexName));
+        Entry entry = findEntry(catalog, layout == null ? null : layout.inheritance(), BlobNames.getIndex(indexName));
+        return entry == null ? null : new ParentShard(entry, null, summary == null ? null : summary.toBytes());
+    }
+
+    /** Returns the codebooks that shard {@code shardIndex} may keep, or null if there are none. */
+    static @Nullable Entry findEntry(Catalog catalog, @Nullable Inheritance inheritance, int shardIndex) {
+        if (inheritance == null || inheritance.parents().get(shardIndex) == ShardPlan.NO_SHARD) {
+            return null;
+        }
+        int parent = inheritance.parents().get(shardIndex);
+        String name = inheritance.fileNames().get(parent / Inheritance.SHARDS_PER_FILE);
+        return name == null ? null : new Entry(catalog.requireBlob(name), parent % Inheritance.SHARDS_PER_FILE);
+    }
+
+    /**
+     * Replaces the files of a version, of which {@code lost} is one, by files with the codebooks of its own index files, once all that still exist
+     * have replied. The files of a running build wait for its commit.
+     */
+    public void replaceLostFile(Leadership leadership, Blob lost) {
+        ReplicaHealth health = new ReplicaHealth(leadership);
+        Catalog catalog = health.getCatalog();
+        Version version =
+                catalog.requireBuild(BlobNames.getOwnerId(lost.name())).version();
+        if (version == null || !catalog.blobs().containsKey(lost.name())) {
+            return;
+        }
+        List<StoredFile> stored = startFiles(catalog, version, version.buildId()).stream()
+                .map(Tasks::joinUnwrapped)
+                .toList();
+        if (stored.stream()
+                .flatMap(file -> file.unreadIndexNames.stream())
+                .allMatch(name -> health.isLost(catalog.requireBlob(name)))) {
+            List<Blob> blobs = stored.stream().map(StoredFile::blob).toList();
+            List<Integer> shards =
+                    IntStream.range(0, version.shardCount()).boxed().toList();
+            leadership.commitCommand(new Inheritance.ReplaceCodebooks(
+                    lost.name(), Inheritance.fromFiles(catalog.getBuildKey(version.buildId()), shards, blobs), blobs));
+        }
+    }
+
+    private <Q, R> R callAny(List<String> workers, HedgePolicy policy, RpcMethod<Q, R> method, Q request) {
+        return new Scatter<Q, R>(
+                        node.scheduler(),
+                        policy,
+                        _ -> node.peers().orderByHealth(workers),
+                        (worker, _) -> node.peers().callNode(worker, method, request))
+                .describeItemsWith(_ -> "a codebook file")
+                .collectReplies(List.of(request))
+                .getFirst();
+    }
+
+    /** A codebook may reveal the rows that it was trained on, so the file omits those with a row that the build's input lacks. */
+    private StoredFile storeFile(StoreRequest request) {
+        LiveRows liveRows = files.edits()
+                .loadLiveRows(
+                        node.catalogClient().awaitRevision(request.revision).getInput(request.buildId));
+        Map<String, byte[]> entriesByName = collectCodebooks(request.indexes);
+        List<String> names = request.indexes.stream().map(Blob::name).toList();
+        List<byte[]> entries = node.scheduler()
+                .runWork(
+                        Scheduler.WorkClass.DISK,
+                        () -> names.stream()
+                                .map(name -> KeptCodebooks.fromBytes(entriesByName.getOrDefault(name, new byte[0]))
+                                        .selectTrainedOn(liveRows::containsId)
+                                        .toBytes())
+                                .toList());
+        long hash = entries.stream()
+                .mapToLong(entry -> Checksums.computeCrc(entry, 0, entry.length))
+                .reduce(0, Hashes::combine);
+        String name = BlobNames.getCodebooksName(request.buildId, request.fileIndex, hash);
+        byte[] bytes = new CodebookFile(entries).toBytes();
+        try (TemporaryFile file = files.store().createTemporaryFile(bytes.length)) {
+            file.appendBytes(ByteBuffer.wrap(bytes));
+            return new StoredFile(
+                    replicator.replicateLocalBlob(file.commitAs(name)),
+                    names.stream().filter(not(entriesByName::containsKey)).toList());
+        }
+    }
+
+    /** Asks the replicas of each of {@code indexes} in the order of their health, with one call per worker and round. */
+    private Map<String, byte[]> collectCodebooks(List<Blob> indexes) {
+        Map<String, byte[]> entriesByName = new TreeMap<>();
         Set<String> failedWorkers = new HashSet<>();
-        Map<String, Set<String>> askedWorkersByName = new HashMap<>();
+        Set<List<String>> askedCopies = new HashSet<>();
         for (int round = 0; round < Placement.MAX_REPLICA_COUNT; round++) {
             Map<String, List<String>> namesByWorker = new TreeMap<>();
-            for (int shard = 0; shard < entries.length; shard++) {
-                String name = key.getIndexName(shard);
-                if (entries[shard].length == 0) {
-                    Set<String> askedWorkers = askedWorkersByName.computeIfAbsent(name, _ -> new HashSet<>());
-                    node.peers().orderByHealth(catalog.requireBlob(name).replicas()).stream()
-                            .filter(worker -> !failedWorkers.contains(worker) && askedWorkers.add(worker))
+            indexes.stream()
+                    .filter(index -> !entriesByName.containsKey(index.name()))
+                    .forEach(index -> node.peers().orderByHealth(index.replicas()).stream()
+                            .filter(worker ->
+                                    !failedWorkers.contains(worker) && askedCopies.add(List.of(index.name(), worker)))
                             .findFirst()
                             .ifPresent(worker -> namesByWorker
                                     .computeIfAbsent(worker, _ -> new ArrayList<>())
-                                    .add(name));
-                }
-            }
+                                    .add(index.name())));
             Map<String, ReadReply> replies = Broadcast.callEach(
                     node.scheduler(),
                     STRAGGLER_POLICY,
@@ -87,60 +216,9 @@ public final class CodebookStore {
                             .callNode(
                                     worker, READ, new ReadRequest(Objects.requireNonNull(namesByWorker.get(worker)))));
             namesByWorker.keySet().stream().filter(not(replies::containsKey)).forEach(failedWorkers::add);
-            replies.values()
-                    .forEach(reply ->
-                            reply.entriesByName.forEach((name, entry) -> entries[BlobNames.getIndex(name)] = entry));
+            replies.values().forEach(reply -> entriesByName.putAll(reply.entriesByName));
         }
-        return new CodebookFile(List.of(entries));
-    }
-
-    Blob storeFile(long buildId, CodebookFile file) {
-        byte[] bytes = file.toBytes();
-        long hash = file.entries().stream()
-                .mapToLong(entry -> Checksums.computeCrc(entry, 0, entry.length))
-                .reduce(0, Hashes::combine);
-        return replicator.replicateBytes(BlobNames.getCodebooksName(buildId, hash), bytes);
-    }
-
-    CodebookFile loadFile(Blob blob) {
-        return CodebookFile.fromBytes(transfer.loadBytes(blob));
-    }
-
-    /** Returns the input for rebuilding a shard, or null if it kept no codebooks. {@code summary} is null if the manifest is lost too. */
-    public @Nullable ParentShard loadForRepair(Catalog catalog, String indexName, @Nullable ShardSummary summary) {
-        ShardLayout layout = catalog.shardLayouts().get(BlobNames.getOwnerId(indexName));
-        Inheritance inheritance = layout == null ? null : layout.inheritance();
-        int parent =
-                inheritance == null ? ShardPlan.NO_SHARD : inheritance.parents().get(BlobNames.getIndex(indexName));
-        if (inheritance == null || parent == ShardPlan.NO_SHARD) {
-            return null;
-        }
-        CodebookFile file = loadFile(catalog.requireBlob(inheritance.fileName()));
-        return new ParentShard(file.entries().get(parent), null, summary == null ? null : summary.toBytes());
-    }
-
-    /**
-     * Replaces the {@code lost} file of a version by one with the codebooks of its own index files, once all that still exist have replied.
-     * The file of a running build waits for its commit.
-     */
-    public void replaceLostFile(Leadership leadership, Blob lost) {
-        ReplicaHealth health = new ReplicaHealth(leadership);
-        Catalog catalog = health.getCatalog();
-        Version version =
-                catalog.requireBuild(BlobNames.getOwnerId(lost.name())).version();
-        if (version == null) {
-            return;
-        }
-        CodebookFile file = collectCodebooks(catalog, version);
-        BuildKey key = catalog.getBuildKey(version.buildId());
-        List<Integer> shards = IntStream.range(0, version.shardCount()).boxed().toList();
-        if (shards.stream()
-                .allMatch(shard -> file.entries().get(shard).length > 0
-                        || health.isLost(catalog.requireBlob(key.getIndexName(shard))))) {
-            Blob blob = storeFile(key.id(), file);
-            leadership.commitCommand(
-                    new Inheritance.ReplaceCodebooks(lost.name(), new Inheritance(key, shards, blob.name()), blob));
-        }
+        return entriesByName;
     }
 
     private ReadReply readLocalCodebooks(ReadRequest request) {
@@ -150,14 +228,23 @@ public final class CodebookStore {
                     "Reading the codebooks of " + name,
                     () -> entriesByName.put(
                             name,
-                            store.streamBlob(
-                                    name,
-                                    Scheduler.WorkClass.DISK,
-                                    source ->
-                                            KeptCodebooks.readFrom(source, name).toBytes())));
+                            files.store()
+                                    .streamBlob(
+                                            name,
+                                            Scheduler.WorkClass.DISK,
+                                            source -> KeptCodebooks.readFrom(source, name)
+                                                    .toBytes())));
         }
         return new ReadReply(entriesByName);
     }
+
+    /** Locates the codebooks of one shard in a {@link CodebookFile}. */
+    public record Entry(Blob file, int index) {}
+
+    /** {@code unreadIndexNames} are the index files of which no replica replied. */
+    record StoredFile(Blob blob, List<String> unreadIndexNames) {}
+
+    private record StoreRequest(long buildId, long revision, int fileIndex, List<Blob> indexes) {}
 
     private record ReadRequest(List<String> indexNames) {}
 

@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a new shard takes from the shard of the previous version that had most of its rows.
  *
- * @param codebooks see {@link KeptCodebooks#toBytes}; an input of the task, equal in all its attempts
+ * @param codebooks an input of the task, equal in all its attempts
  * @param index the parent's index file, which only saves network bytes; null if the catalog no longer lists it
  * @param expectedSummary the {@link ShardSummary} of a shard that is rebuilt, which names its codebooks
  */
-public record ParentShard(byte[] codebooks, @Nullable Blob index, byte @Nullable [] expectedSummary) {
-    ShardContent keepCodebooks(ShardContent trained) {
-        KeptCodebooks kept = KeptCodebooks.fromBytes(codebooks);
+public record ParentShard(
+        CodebookStore.Entry codebooks, @Nullable Blob index, byte @Nullable [] expectedSummary) {
+    ShardContent keepCodebooks(KeptCodebooks kept, ShardContent trained) {
         return expectedSummary == null
                 ? kept.replaceFitting(trained)
                 : kept.replaceAsIn(trained, ShardSummary.fromBytes(expectedSummary));

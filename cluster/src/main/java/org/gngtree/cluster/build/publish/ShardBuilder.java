@@ -41,6 +41,7 @@ public final class ShardBuilder {
             BlobStore store,
             BlobReplicator replicator,
             PatchTransfer patches,
+            CodebookStore codebooks,
             Shuffle shuffle,
             BuildRecorder recorder,
             VersionLoader versionLoader) {
@@ -49,7 +50,7 @@ public final class ShardBuilder {
         this.store = store;
         this.shuffle = shuffle;
         this.recorder = recorder;
-        storerServices = new ShardStorer.Services(node, store, replicator, patches, recorder, versionLoader);
+        storerServices = new ShardStorer.Services(node, store, replicator, patches, codebooks, recorder, versionLoader);
         workspaces.registerHandler(ShardRequest.METHOD, this::handleRequest);
     }
 

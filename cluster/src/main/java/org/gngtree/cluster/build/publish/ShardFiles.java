@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build.publish;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
@@ -17,7 +18,6 @@ import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the index, row and cell file of a shard in one pass, because reading the rows in leaf order misses the processor's caches.
@@ -59,12 +59,12 @@ public final class ShardFiles implements AutoCloseable {
             TemporaryFile indexFile,
             List<Subtree> subtrees,
             ColumnEncoder columnEncoder,
-            @Nullable ParentShard parent,
+            UnaryOperator<ShardContent> codebookChooser,
             MemoryBudget memory) {
         try (var _ = memory.reserveBytes(MemoryPool.SORTS, IndexWriter.estimateBufferBytes(subtrees))) {
             return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                ShardContent trained = ShardContent.create(build.resolveIndexFormat(), subtrees, columnEncoder);
-                ShardContent content = parent == null ? trained : parent.keepCodebooks(trained);
+                ShardContent content =
+                        codebookChooser.apply(ShardContent.create(build.resolveIndexFormat(), subtrees, columnEncoder));
                 RowSink rowSink = rowFile.openSink((stream, name) ->
                         RowFileWriter.createSink(stream, name, build.resolveRowFileFormat(), content));
                 RowSink cellSink = cellFile.openSink(

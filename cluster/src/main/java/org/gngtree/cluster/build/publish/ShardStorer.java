@@ -22,6 +22,8 @@ import org.gngtree.cluster.storage.PatchTransfer;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.frames.FrameEncoder;
 import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.shard.KeptCodebooks;
+import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ final class ShardStorer implements AutoCloseable {
     private final long expectedIndexBytes;
 
     private MemoryBudget.@Nullable Reservation imageReservation;
+    private KeptCodebooks keptCodebooks = new KeptCodebooks(List.of());
     private @Nullable FileImage image;
     private @Nullable ShardFiles files;
     private @Nullable TemporaryFile indexFile;
@@ -62,6 +65,10 @@ final class ShardStorer implements AutoCloseable {
     ShardResult storeShard(Supplier<List<Subtree>> subtreeSupplier) {
         long taskBytes = BuildSizing.estimateSubtreeBytes(input.parameters(), rowCount, input.dimension())
                 + input.columns().estimateMemoryBytes(rowCount);
+        ParentShard parent = request.parent();
+        if (parent != null) {
+            keptCodebooks = services.codebooks.loadEntry(parent.codebooks());
+        }
         ShardSummary summary;
         try (var _ = node.memory().reserveBytes(MemoryPool.BUILD_TASKS, taskBytes)) {
             summary = writeFiles(subtreeSupplier);
@@ -75,7 +82,8 @@ final class ShardStorer implements AutoCloseable {
             // The estimate usually leaves room for a patch.
             Objects.requireNonNull(imageReservation).forceResize(Math.max(expectedIndexBytes, image.getSize()));
             store.attachImage(indexName, image);
-            replication = node.tasks().forkTask(() -> copyIndex(file.describeAs(indexName)));
+            replication =
+                    node.tasks().forkTask(() -> copyIndex(file.describeAs(indexName), keptCodebooks.isUsedBy(summary)));
             services.versionLoader.markBuiltShard(indexName);
         }
         return new ShardResult(recordStep("Sync", () -> commitFiles(file)), summary.toBytes());
@@ -83,7 +91,7 @@ final class ShardStorer implements AutoCloseable {
 
     /** Returns {@code index} with its replicas. An earlier request may have stored it. */
     Blob replicateIndex(Blob index) {
-        return replication == null ? copyIndex(index) : Tasks.joinUnwrapped(replication);
+        return replication == null ? copyIndex(index, true) : Tasks.joinUnwrapped(replication);
     }
 
     @Override
@@ -117,7 +125,16 @@ final class ShardStorer implements AutoCloseable {
         return recordStep(
                 "Write",
                 () -> shardFiles.writeFiles(
-                        file, subtrees, new FrameEncoder(input.columns().columns()), request.parent(), node.memory()));
+                        file,
+                        subtrees,
+                        new FrameEncoder(input.columns().columns()),
+                        this::chooseCodebooks,
+                        node.memory()));
+    }
+
+    private ShardContent chooseCodebooks(ShardContent trained) {
+        ParentShard parent = request.parent();
+        return parent == null ? trained : parent.keepCodebooks(keptCodebooks, trained);
     }
 
     private Blob commitFiles(TemporaryFile file) {
@@ -131,8 +148,10 @@ final class ShardStorer implements AutoCloseable {
         return index;
     }
 
-    private Blob copyIndex(Blob index) {
-        Blob base = request.parent() == null ? null : request.parent().index();
+    private Blob copyIndex(Blob index, boolean mayShareCodes) {
+        Blob base = request.parent() == null || !mayShareCodes
+                ? null
+                : request.parent().index();
         return recordStep(
                 "Replicate",
                 () -> base == null
@@ -149,6 +168,7 @@ final class ShardStorer implements AutoCloseable {
             BlobStore store,
             BlobReplicator replicator,
             PatchTransfer patches,
+            CodebookStore codebooks,
             BuildRecorder recorder,
             VersionLoader versionLoader) {}
 }
