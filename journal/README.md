@@ -26,6 +26,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [direct-io](direct-io.md) | Bypassing the page cache, and a heap that never grows |
 | | [no-rereads](no-rereads.md) | Replicating, loading and deleting a version without rereading it |
 | | [index-patches](index-patches.md) | Kept codebooks, and replicas that assemble their index files |
+| | [codebook-files](codebook-files.md) | Kept codebooks despite deletions, and without the leader |
 | | [worker-scale](worker-scale.md) | Ten times the rows on one core, and resident rows on 32 cores |
 | | [rebuild-runs](rebuild-runs.md) | Every large rebuild, and how much the machines vary |
 | | [release-runs](release-runs.md) | The cluster figures of release 0.1.0 |

@@ -13,15 +13,13 @@ a byte that is sent and received costs [about 8 ns](data-movement.md) of that co
    Arrivals, nodes, block boxes and attributes are sent as they are.
 5. **A replica** transposes the old codes to one cache line per row, gathers them in the new order, and transposes them back. Unless the result has the blob's checksum, it copies the file.
 
-**The codebooks are a fixed input.** While the tree trains, the leader collects the previous version's into one replicated file, and commits it with the layout. Each
-task gets its parent's entry. Duplicates, a new leader and a repair therefore write equal bytes, whatever happens to the old version. The file has 17 KB per shard,
-and 780 bytes per further grid. A build keeps nothing if it would exceed a sixteenth of the leader's heap: 8,000 shards with a 2.2 GiB heap.
+**The codebooks are a fixed input.** While the tree trains, workers store the previous version's in [replicated files](codebook-files.md), which are
+committed with the layout. Duplicates, a new leader and a repair therefore write equal bytes, whatever happens to the old version.
 
 | Rejected | Reason |
 |---|---|
 | A file of the version's own codebooks | It would be written at the commit: 70 MB three times from the leader at 2 billion rows, calculated. It is used to replace a lost file |
 | Reading the codebook from the parent's index file | A duplicate task that finds none would write other bytes under the same name |
-| Retraining only the subtrees with a deletion | The rows that trained a codebook may since have moved to any shard. Any deletion or removal of a file therefore ends all inheritance for one build |
 | A codebook and replicas per subtree | A probe fills tables per codebook, so a shard's subtrees share one. Only 65 to 90% of the rows keep their subtree, but most of the others stay in the shard |
 | Replicas that ask for missing ids | Each would hash the old ids, the most expensive step, and it takes a further round trip |
 
@@ -36,6 +34,20 @@ One shard of 495,000 rows in k-d order, of which 11% are arrivals. CPU nanosecon
 
 On `manifold`, about 270 ns per row thus replace 90 bytes. At TLS's 3 ns per byte for both ends that is a tie, and at the 8 ns of real one-core machines it
 saves about 450 ns (calculated). Each replica also reads its old file, 56 bytes per row. That is a real trade-off, so the plan `codebooks: train` remains.
+
+### A second round
+
+Processor nanoseconds per row of one one-core worker in a night, from async-profiler, with two replicas to assemble per own file. The machine was a busy Xeon, about half as
+fast as the one above. One profile each; the unchanged `SubtreeBuilder` took 658 and 601 ns in them, so about a tenth of each gain is noise.
+
+| Change | Step | Before | After |
+|---|---|--:|--:|
+| Rows aligned to cache lines, and tiles transposed in registers straight from the table, without a staging copy | Assembling | 363 | 195 |
+| One slot with the row and its hash, instead of a slot, an id and a bit | Looking up ids | 96 | 70 |
+| Codes loaded during the pass that reads the ids | Loading the base | 160 | 200 |
+
+The last change saves no time, but a replica reads its base once instead of twice. Transparent huge pages gained about 5% of a night's processor time here, and stay off because
+of [what they did on real machines](direct-io.md).
 
 ## Nights
 
@@ -66,6 +78,5 @@ smallest groups are now joined until a worker has as many shards as plain packin
 ## Not done
 
 - Attribute frames are sent whole, since their values are offsets from each segment's minimum.
-- A dataset with a deletion every day gains nothing. Storing the ids of each codebook's 2,048 training rows would limit the retraining to the codebooks that saw a deleted row.
 - A builder that lacks the parent's file, as after stealing a task, sends whole files.
 - A file and its codebooks can be lost together: [K360](K360-lost-codebooks.md).

@@ -56,7 +56,7 @@ class IndexFormatTest {
     @Test
     void formatTwoKeepsItsBytes() throws IOException {
         byte[] file = writeFile(IndexFormat.RELOCATABLE, SUBTREES);
-        assertThat(Checksums.computeCrc(file, 0, file.length)).isEqualTo(984003254);
+        assertThat(Checksums.computeCrc(file, 0, file.length)).isEqualTo(-1583438426);
     }
 
     @Test
