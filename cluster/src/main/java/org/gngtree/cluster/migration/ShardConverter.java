@@ -2,6 +2,7 @@ package org.gngtree.cluster.migration;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.gngtree.cluster.build.publish.ShardFiles;
 import org.gngtree.cluster.build.workspace.BuildSizing;
@@ -96,7 +97,7 @@ public final class ShardConverter {
             String indexName = key.getIndexName(shardIndex);
             try (ShardFiles files = new ShardFiles(store, build, indexName)) {
                 files.createCacheFiles(subtrees, expectedBytes, 0);
-                files.writeFiles(file, subtrees, ColumnEncoder.NONE, null, node.memory());
+                files.writeFiles(file, subtrees, ColumnEncoder.NONE, UnaryOperator.identity(), node.memory());
                 Blob index = file.commitAs(indexName);
                 files.commitCacheFiles();
                 return index;
