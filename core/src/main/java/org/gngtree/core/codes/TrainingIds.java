@@ -18,7 +18,7 @@ final class TrainingIds {
     }
 
     static TrainingIds fromRows(RowBlock rows) {
-        ByteBuffer buffer = Buffers.allocate((rows.getRowCount() + 1) * Buffers.MAX_VARINT_SIZE);
+        ByteBuffer buffer = ByteBuffer.allocate((rows.getRowCount() + 1) * Buffers.MAX_VARINT_SIZE);
         long[] ids = Arrays.copyOf(rows.getIds(), rows.getRowCount());
         Arrays.sort(ids);
         long previousId = -1;
