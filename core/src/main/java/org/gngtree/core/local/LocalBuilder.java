@@ -2,17 +2,13 @@ package org.gngtree.core.local;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.IntFunction;
 import org.gngtree.core.attributes.AttributeRowSource;
-import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.frames.FrameEncoder;
-import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.kernel.Kernels;
@@ -23,7 +19,6 @@ import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
-import org.gngtree.core.tree.SubtreeBuilder;
 import org.gngtree.core.tree.UpperTree;
 
 /**
@@ -128,15 +123,7 @@ public final class LocalBuilder {
 
     private ShardResult buildShard(int shard, TaskPool syncPool) throws IOException {
         long startNanos = System.nanoTime();
-        int[] treeNodeIds = plan.getTreeNodeIds(shard);
-        List<Subtree> subtrees = new ArrayList<>();
-        IntFunction<RowBlock> subtreeRows = store.takeSubtreeRows(shard);
-        for (int index = 0; index < treeNodeIds.length; index++) {
-            NodeSpec spec = tree.getSpec(treeNodeIds[index]);
-            RowBlock block = subtreeRows.apply(index);
-            subtrees.add(SubtreeBuilder.build(
-                    tree.getParameters(), spec, block, (int) (block.getRowCount() - spec.rowCount())));
-        }
+        List<Subtree> subtrees = store.buildSubtrees(shard);
         long constructionNanos = System.nanoTime() - startNanos;
         SquaredErrorSum squaredError = new SquaredErrorSum(subtrees, tree.getDimension());
         LocalShard files = new LocalShard(directory, shard);

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.gngtree.core.build.ShardFileWriter;
 import org.gngtree.core.cells.CellFile;
-import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowSink;
@@ -13,11 +13,8 @@ import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.rows.RowFileFormat;
-import org.gngtree.core.rows.RowFileWriter;
-import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardIndex;
-import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
 
 /** The files of one shard of a local index. The row file is the only copy of the rows, so only the cell file is optional. */
@@ -40,15 +37,9 @@ record LocalShard(Path directory, int shardIndex) {
         try (OutputFile index = OutputFile.createCached(LocalIndex.getIndexPath(directory, shardIndex));
                 OutputFile rows = OutputFile.createUncached(LocalIndex.getRowFilePath(directory, shardIndex));
                 OutputFile cells = OutputFile.createCached(LocalIndex.getCellFilePath(directory, shardIndex))) {
-            ShardShape shape = content.computeShape();
-            RowSink rowSink = RowFileWriter.createSink(
-                    rows.getStream(), LocalIndex.INSTANCE_ID, RowFileFormat.WITHOUT_IDS, content);
-            RowSink cellSink = CellFileWriter.createSink(cells.getStream(), LocalIndex.INSTANCE_ID, shape);
-            ShardSummary summary = IndexWriter.write(index.getStream(), LocalIndex.INSTANCE_ID, content, leafRows -> {
-                rowSink.addRows(leafRows);
-                cellSink.addRows(leafRows);
-                leafSink.addRows(leafRows);
-            });
+            ShardSummary summary = new ShardFileWriter(
+                            index.getStream(), LocalIndex.INSTANCE_ID, rows, RowFileFormat.WITHOUT_IDS, cells)
+                    .writeFiles(content, leafSink);
             for (OutputFile output : List.of(rows, index, cells)) {
                 output.getStream().flush();
             }

@@ -7,11 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.gngtree.core.build.ShardFileWriter;
+import org.gngtree.core.data.RowSink;
 import org.gngtree.core.io.AppendableFile;
 import org.gngtree.core.io.BlockOutputStream;
 
 /** A file of a local index that is being written. It replaces any other file of its path. */
-final class OutputFile implements Closeable {
+final class OutputFile implements Closeable, ShardFileWriter.Target {
     private static final int NO_DIRECT_IO = 0;
 
     /** These threads only wait for the device, and end when idle. */
@@ -38,6 +40,11 @@ final class OutputFile implements Closeable {
 
     OutputStream getStream() {
         return stream;
+    }
+
+    @Override
+    public RowSink openSink(ShardFileWriter.SinkFactory factory) throws IOException {
+        return factory.createSink(stream, LocalIndex.INSTANCE_ID);
     }
 
     @Override

@@ -7,18 +7,21 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.RowSegments;
+import org.gngtree.core.shuffle.ShardRows;
 import org.gngtree.core.tree.AssignedRows;
 import org.gngtree.core.tree.GroupedRows;
+import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.UpperTree;
 
 /**
@@ -100,30 +103,30 @@ final class ShardRowStore {
         return path;
     }
 
-    /**
-     * Returns a function from the position of a subtree in {@code shard} to a block that ends with its rows, to be called once per position.
-     * The rows stay valid until this thread takes another shard. Deletes the shard's temporary file. Thread-safe across shards.
-     */
-    IntFunction<RowBlock> takeSubtreeRows(int shard) throws IOException {
+    /** Returns subtrees whose rows stay valid until this thread builds another shard. Deletes the shard's temporary file. Thread-safe across shards. */
+    List<Subtree> buildSubtrees(int shard) throws IOException {
         int[] treeNodeIds = plan.getTreeNodeIds(shard);
+        List<NodeSpec> specs =
+                Arrays.stream(treeNodeIds).mapToObj(tree::getSpec).toList();
+        ShardRows rows = new ShardRows(treeNodeIds, specs, buffers.takeBlock(ShardRows.countRows(specs)));
         Path path = getSpillPath(shard);
-        int[] rowCounts = Arrays.stream(treeNodeIds)
-                .map(treeNodeId -> Math.toIntExact(tree.getSpec(treeNodeId).rowCount()))
-                .toArray();
-        if (!Files.exists(path)) {
-            RowBlock block = buffers.takeBlock(Arrays.stream(rowCounts).sum());
-            // Rows that are gathered directly before their subtree is built are still in the processor's caches.
-            return index -> {
-                residentRows.forEach(rows -> rows.appendRows(treeNodeIds[index], block));
-                return block;
-            };
+        if (Files.exists(path)) {
+            rows.addSegments(Buffers.wrap(Files.readAllBytes(path)));
+            Files.delete(path);
         }
-        List<RowBlock> subtrees = Arrays.stream(rowCounts)
-                .mapToObj(rowCount -> new RowBlock(tree.getDimension(), rowCount))
-                .toList();
-        new RowSegments.Collector(treeNodeIds, subtrees).addSegments(Buffers.wrap(Files.readAllBytes(path)));
-        Files.delete(path);
-        return subtrees::get;
+        List<Subtree> subtrees = new ArrayList<>();
+        for (int treeNodeId : treeNodeIds) {
+            // Rows that are gathered directly before their subtree is built are still in the processor's caches.
+            for (GroupedRows block : residentRows) {
+                rows.addRange(
+                        block.rows(),
+                        block.groups().getStart(treeNodeId),
+                        block.groups().getStart(treeNodeId + 1),
+                        treeNodeId);
+            }
+            subtrees.add(rows.buildSubtree(tree.getParameters(), subtrees.size()));
+        }
+        return subtrees;
     }
 
     private Path getSpillPath(int shard) {

@@ -1,8 +1,6 @@
 package org.gngtree.core.shuffle;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowPayloads;
@@ -10,7 +8,6 @@ import org.gngtree.core.io.BitStream;
 import org.gngtree.core.io.RowPacker;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.tree.AssignedRows;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The wire form of assigned rows: a block of {@link RowPacker}, the count and the list of its distinct tree node ids as LEB128
@@ -19,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If the rows have {@link RowPayloads}, a zero byte precedes the count, followed by each row's LEB128 size and bytes.
  */
 public final class RowSegments {
-    /** Bounds the rows that an encoder or a collector holds unpacked. */
+    /** Bounds the rows that an encoder or a decoder holds unpacked. */
     private static final int MAX_BLOCK_BYTES = 1 << 20;
 
     /** Keeps a block of short rows in the cache, and its list of tree node ids short. */
@@ -159,99 +156,44 @@ public final class RowSegments {
         }
     }
 
-    /** Collects the rows of segments into one block per tree node id, and drops those of other tree nodes. Not thread-safe. */
-    public static final class Collector {
+    /** Decodes segments one block at a time. Not thread-safe. */
+    static final class Decoder {
         private final RowPacker packer = new RowPacker();
         private final BitStream indexBits = new BitStream();
-        private final int[] sortedNodeIds;
-        private final RowBlock[] blocks;
-        private final RowBlock scratch;
+        private final int[] distinctNodeIds = new int[MAX_BLOCK_ROW_COUNT];
+        private final int[] treeNodeIds = new int[MAX_BLOCK_ROW_COUNT];
+        private final RowBlock rows;
 
-        /** Null until {@link #startDroppingDuplicates}. */
-        private @Nullable IdSet collectedIds;
-
-        /** Creates a collector that appends the rows of {@code treeNodeIds[i]} to {@code blocks.get(i)}. */
-        public Collector(int[] treeNodeIds, List<RowBlock> blocks) {
-            this.sortedNodeIds = Arrays.stream(treeNodeIds).sorted().toArray();
-            this.blocks = new RowBlock[treeNodeIds.length];
-            for (int index = 0; index < treeNodeIds.length; index++) {
-                this.blocks[Arrays.binarySearch(sortedNodeIds, treeNodeIds[index])] = blocks.get(index);
-            }
-            this.scratch = new RowBlock(blocks.getFirst().getDimension(), 0);
+        Decoder(int dimension) {
+            rows = new RowBlock(dimension, 0);
         }
 
-        /** From now on, drops each row whose id has been collected. The blocks must have the capacity for all their rows. */
-        public void startDroppingDuplicates() {
-            if (collectedIds == null) {
-                IdSet ids = new IdSet(Arrays.stream(blocks)
-                        .mapToInt(block -> block.getIds().length)
-                        .sum());
-                for (RowBlock block : blocks) {
-                    Arrays.stream(block.getIds(), 0, block.getRowCount()).forEach(ids::addId);
-                }
-                collectedIds = ids;
+        /** Returns the next rows of {@code buffer} in a block that the next call overwrites. */
+        RowBlock decodeBlock(ByteBuffer buffer) {
+            rows.clear();
+            packer.unpackRows(buffer, rows);
+            if (buffer.get(buffer.position()) == PAYLOAD_MARKER) {
+                rows.requirePayloads().readPayloads(0, rows.getRowCount(), buffer.position(buffer.position() + 1));
             }
+            unpackTreeNodeIds(buffer);
+            return rows;
         }
 
-        /** Adds {@code rows}, of which row i belongs to {@code treeNodeIds[offset + i]}. */
-        public void addRows(RowBlock rows, int[] treeNodeIds, int offset) {
-            for (int start = 0, end = 1; start < rows.getRowCount(); start = end++) {
-                while (end < rows.getRowCount() && treeNodeIds[offset + end] == treeNodeIds[offset + start]) {
-                    end++;
-                }
-                addRange(rows, start, end, findBlock(treeNodeIds[offset + start]));
-            }
+        /** Returns the tree node id of each row of the last block. */
+        int[] getTreeNodeIds() {
+            return treeNodeIds;
         }
 
-        private @Nullable RowBlock findBlock(int treeNodeId) {
-            int index = Arrays.binarySearch(sortedNodeIds, treeNodeId);
-            return index < 0 ? null : blocks[index];
-        }
-
-        private void addRange(RowBlock rows, int start, int end, @Nullable RowBlock target) {
-            if (target == null) {
-                return;
+        private void unpackTreeNodeIds(ByteBuffer buffer) {
+            int distinctNodeCount = (int) Buffers.getVarint(buffer);
+            for (int index = 0; index < distinctNodeCount; index++) {
+                distinctNodeIds[index] = (int) Buffers.getVarint(buffer);
             }
-            if (collectedIds == null) {
-                target.copyRows(rows, start, target.reserveRows(end - start), end - start);
-                return;
-            }
-            for (int row = start; row < end; row++) {
-                if (collectedIds.addId(rows.getId(row))) {
-                    target.addRow(rows, row);
-                }
-            }
-        }
-
-        /** Adds the rows of all remaining segments of {@code buffer}. */
-        public void addSegments(ByteBuffer buffer) {
-            while (buffer.hasRemaining()) {
-                scratch.clear();
-                packer.unpackRows(buffer, scratch);
-                if (buffer.get(buffer.position()) == PAYLOAD_MARKER) {
-                    unpackPayloads(buffer.position(buffer.position() + 1));
-                }
-                distributeRows(buffer);
-            }
-        }
-
-        private void unpackPayloads(ByteBuffer buffer) {
-            scratch.requirePayloads().readPayloads(0, scratch.getRowCount(), buffer);
-        }
-
-        private void distributeRows(ByteBuffer buffer) {
-            @Nullable RowBlock[] targets = new RowBlock[(int) Buffers.getVarint(buffer)];
-            for (int index = 0; index < targets.length; index++) {
-                targets[index] = findBlock((int) Buffers.getVarint(buffer));
-            }
-            int bitCount = countIndexBits(targets.length);
+            int bitCount = countIndexBits(distinctNodeCount);
             indexBits.startReading(buffer);
-            if (targets.length == 1) {
-                addRange(scratch, 0, scratch.getRowCount(), targets[0]);
-                return;
-            }
-            for (int row = 0; row < scratch.getRowCount(); row++) {
-                addRange(scratch, row, row + 1, targets[(int) indexBits.readBits(bitCount) & ((1 << bitCount) - 1)]);
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                treeNodeIds[row] =
+                        distinctNodeIds[bitCount == 0 ? 0 : (int) indexBits.readBits(bitCount) & ((1 << bitCount) - 1)];
             }
         }
     }

@@ -1,6 +1,7 @@
 package org.gngtree.core.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +19,6 @@ import org.gngtree.core.tree.AssignedRows;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.SubtreeBuilder;
 import org.gngtree.core.tree.TreeNode;
-import org.gngtree.core.tree.UpperTree;
 import org.junit.jupiter.api.Test;
 
 class RowSegmentsTest {
@@ -36,9 +36,13 @@ class RowSegmentsTest {
                 encoder.addRow(rows, row, 300 + row % 2);
                 expected.get(row % 2).addRow(rows, row);
             }
-            List<RowBlock> collected = List.of(new RowBlock(DIMENSION, 0), new RowBlock(DIMENSION, 0));
-            new RowSegments.Collector(new int[] {300, 301}, collected).addSegments(encoder.finishSegment());
-            assertThat(serializeBlocks(collected)).isEqualTo(serializeBlocks(expected));
+            RowBlock collected = new RowBlock(DIMENSION, 0);
+            List<NodeSpec> specs = expected.stream()
+                    .map(block -> new NodeSpec(0, 0, block.getRowCount(), 0, 0, false))
+                    .toList();
+            new ShardRows(new int[] {300, 301}, specs, collected).addSegments(encoder.finishSegment());
+            expected.getFirst().addRows(expected.getLast());
+            assertThat(serializeBlock(collected)).isEqualTo(serializeBlock(expected.getFirst()));
         }
     }
 
@@ -60,18 +64,16 @@ class RowSegmentsTest {
             blocks.add(AssignedRows.createAtRoot(block));
         }
         RowSegments.Encoder encoder = new RowSegments.Encoder(8);
-        RowBlock collected = new RowBlock(8, 0);
-        RowSegments.Collector collector = new RowSegments.Collector(new int[1], List.of(collected));
+        TreeParameters parameters = new TreeParameters(1, 20);
+        NodeSpec spec = NodeSpec.createRoot(parameters, rowCount, 0, rowCount - 1);
+        ShardRows collector = new ShardRows(new int[1], List.of(spec), new RowBlock(8, 0));
         for (AssignedRows block : blocks) {
             int blockRowCount = block.rows().getRowCount();
             encoder.addRows(block, RowGroups.createRange(0, blockRowCount), 0, blockRowCount);
             collector.addSegments(encoder.finishSegment());
         }
-        TreeParameters parameters = new TreeParameters(1, 20);
-        NodeSpec spec = UpperTree.createRoot(parameters, 8, rowCount, 0, rowCount - 1, rowCount)
-                .getSpec(UpperTree.ROOT_NODE_ID);
 
-        Subtree tree = SubtreeBuilder.build(parameters, spec, collected);
+        Subtree tree = collector.buildSubtree(parameters, 0);
 
         assertThat(tree.root().hash())
                 .isEqualTo(
@@ -87,14 +89,26 @@ class RowSegmentsTest {
         }
     }
 
+    @Test
+    void surplusRowFailsItsSubtreeAndLeavesTheNextOneIntact() {
+        TreeParameters parameters = new TreeParameters(1, 20);
+        ShardRows rows = new ShardRows(
+                new int[] {7, 5},
+                List.of(NodeSpec.createRoot(parameters, 2, 0, 1), NodeSpec.createRoot(parameters, 2, 3, 4)),
+                new RowBlock(1, 4));
+        rows.addRows(RowBlock.wrap(1, 3, new float[3]), new int[] {5, 5, 6}, 0);
+        rows.addRows(RowBlock.wrap(1, 0, new float[3]), new int[] {7, 7, 7}, 0);
+
+        assertThatThrownBy(() -> rows.buildSubtree(parameters, 0)).hasMessageContaining("delivered 3 rows");
+        assertThat(rows.buildSubtree(parameters, 1).root().rowCount()).isEqualTo(2);
+    }
+
     private static ByteBuffer createPayload(long id) {
         return StandardCharsets.UTF_8.encode(
                 id / 1000 % 2 == 0 ? "" : Long.toString(id).repeat((int) id % 50));
     }
 
-    private static List<ByteBuffer> serializeBlocks(List<RowBlock> blocks) {
-        return blocks.stream()
-                .map(block -> ByteBuffer.wrap(Buffers.encode(block.getSerializedSize(), block::writeTo)))
-                .toList();
+    private static byte[] serializeBlock(RowBlock block) {
+        return Buffers.encode(block.getSerializedSize(), block::writeTo);
     }
 }

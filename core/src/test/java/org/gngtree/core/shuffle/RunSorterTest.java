@@ -94,7 +94,7 @@ class RunSorterTest {
     }
 
     /** Collects three shards of interleaved subtrees. */
-    private void checkSubtrees(UpperTree tree, SortedRun run, BiConsumer<int[], RowSegments.Collector> otherSource) {
+    private void checkSubtrees(UpperTree tree, SortedRun run, BiConsumer<int[], ShardRows> otherSource) {
         NodeOrder order = new NodeOrder(tree.getLevels());
         int[] allNodeIds = tree.getSubtreeNodeIds();
         long checksum = 0;
@@ -102,20 +102,24 @@ class RunSorterTest {
             int[] treeNodeIds = IntStream.iterate(shard, index -> index < allNodeIds.length, index -> index + 3)
                     .map(index -> allNodeIds[index])
                     .toArray();
-            List<RowBlock> blocks = Arrays.stream(treeNodeIds)
-                    .mapToObj(_ -> new RowBlock(DIMENSION, 0))
-                    .toList();
-            RowSegments.Collector collector = new RowSegments.Collector(treeNodeIds, blocks);
+            RowBlock block = new RowBlock(DIMENSION, 0);
+            ShardRows collector = new ShardRows(
+                    treeNodeIds,
+                    Arrays.stream(treeNodeIds).mapToObj(tree::getSpec).toList(),
+                    block);
             for (int segment : run.getIndex().findSegments(order.listRanks(treeNodeIds, treeNodeIds.length))) {
                 collector.addSegments(run.encodeSegment(segment));
             }
             otherSource.accept(treeNodeIds, collector);
 
-            assertThat(blocks.stream().mapToLong(RowBlock::getRowCount).toArray())
-                    .isEqualTo(Arrays.stream(treeNodeIds)
-                            .mapToLong(treeNodeId -> tree.getSpec(treeNodeId).rowCount())
-                            .toArray());
-            checksum += blocks.stream().mapToLong(RowChecksum::sumRows).sum();
+            for (int index = 0; index < treeNodeIds.length; index++) {
+                assertThat((long) collector
+                                .buildSubtree(tree.getParameters(), index)
+                                .root()
+                                .rowCount())
+                        .isEqualTo(tree.getSpec(treeNodeIds[index]).rowCount());
+            }
+            checksum += RowChecksum.sumRows(block);
         }
         assertThat(checksum).isEqualTo(RowChecksum.sumRows(rows));
     }

@@ -1,12 +1,12 @@
 package org.gngtree.cluster.build.publish;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.build.ShardFileWriter;
 import org.gngtree.core.data.RowSink;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A row or cell file that is being written. No answer needs it, so after a failure all steps do nothing and the file is not
  * stored. Not thread-safe.
  */
-final class CacheFile implements AutoCloseable {
+final class CacheFile implements AutoCloseable, ShardFileWriter.Target {
     private final BlobStore store;
     private final String name;
     private boolean isCached;
@@ -36,7 +36,8 @@ final class CacheFile implements AutoCloseable {
     }
 
     /** Returns the receiver of the rows. Call it from a unit of work. */
-    RowSink openSink(SinkFactory sinkFactory) {
+    @Override
+    public RowSink openSink(ShardFileWriter.SinkFactory sinkFactory) {
         return rows -> tryStep(target -> {
             if (sink == null) {
                 sink = sinkFactory.createSink(target.getOutput(), name);
@@ -76,12 +77,6 @@ final class CacheFile implements AutoCloseable {
                 }
             });
         }
-    }
-
-    /** Starts a file of one format. */
-    @FunctionalInterface
-    interface SinkFactory {
-        RowSink createSink(OutputStream output, String instanceId) throws IOException;
     }
 
     @FunctionalInterface

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.build.shuffle.Shuffle;
 import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.RowBlockPool;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Blob;
@@ -21,9 +22,8 @@ import org.gngtree.cluster.storage.PatchTransfer;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.ShardPlan;
-import org.gngtree.core.shuffle.RowSegments;
+import org.gngtree.core.shuffle.ShardRows;
 import org.gngtree.core.tree.Subtree;
-import org.gngtree.core.tree.SubtreeBuilder;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +94,12 @@ public final class ShardBuilder {
         results.findValue(request.shardIndex())
                 .filter(previous -> !store.checkBlob(previous.blob(), Scheduler.WorkClass.DISK))
                 .ifPresent(previous -> results.removeKeys(index -> index == request.shardIndex()));
+        RowBlockPool pool = workspace.getStageState(
+                RowBlockPool.class, () -> new RowBlockPool(workspace.getInput().dimension()));
         try (ShardStorer storer = new ShardStorer(storerServices, workspace.getInput(), request)) {
             ShardResult result = results.getValue(
-                    request.shardIndex(), () -> storer.storeShard(() -> buildSubtrees(workspace, request)));
+                    request.shardIndex(),
+                    () -> storer.storeShard(pool, block -> buildSubtrees(workspace, request, block)));
             return request.expectedBlob() == null
                     ? new ShardResult(storer.replicateIndex(result.blob()), result.summary())
                     : result;
@@ -107,10 +110,8 @@ public final class ShardBuilder {
         return recorder.recordSpan(request.getOwnerId(), step + " shard " + request.shardIndex(), work);
     }
 
-    private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request) {
-        List<RowBlock> blocks = request.specs().stream()
-                .map(spec -> new RowBlock(workspace.getInput().dimension(), Math.toIntExact(spec.rowCount())))
-                .toList();
+    private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request, RowBlock block) {
+        ShardRows rows = new ShardRows(request.treeNodeIds(), request.specs(), block);
         recordStep(request, "Pull", () -> {
             shuffle.pullSubtrees(
                     workspace,
@@ -118,28 +119,24 @@ public final class ShardBuilder {
                     request.levelCount(),
                     request.treeNodeIds(),
                     BitSet.valueOf(request.emptyPartitions()),
-                    new RowSegments.Collector(request.treeNodeIds(), blocks));
+                    rows);
             return true;
         });
 
-        List<Integer> indexes = IntStream.range(0, blocks.size()).boxed().toList();
+        List<Integer> indexes =
+                IntStream.range(0, request.specs().size()).boxed().toList();
         return recordStep(
                 request,
                 "Build",
-                () -> node.tasks().mapParallel(indexes, node.scheduler().getCoreCount(), index -> {
-                    NodeSpec spec = request.specs().get(index);
-                    RowBlock rows = blocks.get(index);
-
-                    if (rows.getRowCount() != spec.rowCount()) {
-                        throw new IllegalStateException(
-                                "the shuffle delivered " + rows.getRowCount() + " rows for " + spec);
-                    }
-                    return node.scheduler()
-                            .runWork(
-                                    Scheduler.WorkClass.BACKGROUND,
-                                    () -> SubtreeBuilder.build(
-                                            workspace.getInput().parameters(), spec, rows));
-                }));
+                () -> node.tasks()
+                        .mapParallel(
+                                indexes,
+                                node.scheduler().getCoreCount(),
+                                index -> node.scheduler()
+                                        .runWork(
+                                                Scheduler.WorkClass.BACKGROUND,
+                                                () -> rows.buildSubtree(
+                                                        workspace.getInput().parameters(), index))));
     }
 
     /** The shards that this worker has stored for one build, by index. */

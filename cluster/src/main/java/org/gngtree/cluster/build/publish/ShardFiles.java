@@ -10,9 +10,8 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.build.ShardFileWriter;
 import org.gngtree.core.cells.CellFileWriter;
-import org.gngtree.core.data.RowSink;
-import org.gngtree.core.rows.RowFileWriter;
 import org.gngtree.core.shard.ColumnEncoder;
 import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardContent;
@@ -20,8 +19,7 @@ import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 
 /**
- * Writes the index, row and cell file of a shard in one pass, because reading the rows in leaf order misses the processor's caches.
- * Only a failure of the index file is an error. Not thread-safe.
+ * The index, row and cell file of a shard on a worker. Only a failure of the index file is an error. Not thread-safe.
  */
 public final class ShardFiles implements AutoCloseable {
     private final Build build;
@@ -65,14 +63,9 @@ public final class ShardFiles implements AutoCloseable {
             return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
                 ShardContent content =
                         codebookChooser.apply(ShardContent.create(build.resolveIndexFormat(), subtrees, columnEncoder));
-                RowSink rowSink = rowFile.openSink((stream, name) ->
-                        RowFileWriter.createSink(stream, name, build.resolveRowFileFormat(), content));
-                RowSink cellSink = cellFile.openSink(
-                        (stream, name) -> CellFileWriter.createSink(stream, name, content.computeShape()));
-                ShardSummary summary = IndexWriter.write(output, indexName, content, rows -> {
-                    rowSink.addRows(rows);
-                    cellSink.addRows(rows);
-                });
+                ShardSummary summary = new ShardFileWriter(
+                                output, indexName, rowFile, build.resolveRowFileFormat(), cellFile)
+                        .writeFiles(content, _ -> {});
                 rowFile.finishOutput();
                 cellFile.finishOutput();
                 return summary;

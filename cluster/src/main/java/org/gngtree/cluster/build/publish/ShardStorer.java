@@ -3,9 +3,11 @@ package org.gngtree.cluster.build.publish;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gngtree.cluster.build.workspace.BuildInput;
 import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.build.workspace.RowBlockPool;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.membership.NodeContext;
@@ -20,6 +22,7 @@ import org.gngtree.cluster.storage.FileImage;
 import org.gngtree.cluster.storage.PageCacheBudget;
 import org.gngtree.cluster.storage.PatchTransfer;
 import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.frames.FrameEncoder;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.KeptCodebooks;
@@ -61,8 +64,8 @@ final class ShardStorer implements AutoCloseable {
                 + input.columns().estimateEncodedBytes(rowCount);
     }
 
-    /** Calls {@code subtreeSupplier} once there is memory for the rows, and returns when the local files are durable. */
-    ShardResult storeShard(Supplier<List<Subtree>> subtreeSupplier) {
+    /** Calls {@code subtreeBuilder} with an empty block of {@code pool} once there is memory for the rows, and returns when the local files are durable. */
+    ShardResult storeShard(RowBlockPool pool, Function<RowBlock, List<Subtree>> subtreeBuilder) {
         long taskBytes = BuildSizing.estimateSubtreeBytes(input.parameters(), rowCount, input.dimension())
                 + input.columns().estimateMemoryBytes(rowCount);
         ParentShard parent = request.parent();
@@ -71,7 +74,9 @@ final class ShardStorer implements AutoCloseable {
         }
         ShardSummary summary;
         try (var _ = node.memory().reserveBytes(MemoryPool.BUILD_TASKS, taskBytes)) {
-            summary = writeFiles(subtreeSupplier);
+            RowBlock block = pool.acquireBlock(Math.toIntExact(rowCount));
+            summary = writeFiles(() -> subtreeBuilder.apply(block));
+            pool.releaseBlock(block);
         }
         TemporaryFile file = Objects.requireNonNull(indexFile);
         Blob expectedBlob = request.expectedBlob();

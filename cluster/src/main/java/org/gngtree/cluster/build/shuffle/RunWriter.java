@@ -9,6 +9,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.build.workspace.RowBlockPool;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.MemoryBudget;

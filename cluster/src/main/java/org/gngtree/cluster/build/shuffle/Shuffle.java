@@ -10,7 +10,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.core.shuffle.RowSegments;
+import org.gngtree.core.shuffle.ShardRows;
 import org.gngtree.core.tree.Level;
 
 /** Assigns the rows of a build to its subtrees, and moves them to the workers that build those. See journal/bucketed-shuffle.md. */
@@ -55,7 +55,7 @@ public final class Shuffle {
             int levelCount,
             int[] treeNodeIds,
             BitSet emptyPartitions,
-            RowSegments.Collector collector) {
+            ShardRows collector) {
         // The sources fetch the levels from this node.
         workspace.getValues().getLevels(job, levelCount);
         List<Integer> partitions = workspace.getSources(job).listPartitionIndexes().stream()

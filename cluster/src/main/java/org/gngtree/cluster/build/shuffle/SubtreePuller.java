@@ -14,7 +14,7 @@ import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
-import org.gngtree.core.shuffle.RowSegments;
+import org.gngtree.core.shuffle.ShardRows;
 import org.jspecify.annotations.Nullable;
 
 /** A builder's side of a pull: it calls each worker that has rows of its subtrees, and fails over between chunk replicas. Thread-safe. */
@@ -45,7 +45,7 @@ final class SubtreePuller {
      * Adds each row that {@code request} names to {@code collector} once. If a row file that it needs is replaced, it keeps the rows so far, and
      * continues with the partitions that the later generation adds.
      */
-    void pullRows(Workspace workspace, SubtreeRequest request, RowSegments.Collector collector) {
+    void pullRows(Workspace workspace, SubtreeRequest request, ShardRows collector) {
         RowSources sources = workspace.getRowSources();
         SubtreeRequest pull = request;
         Catalog catalog = node.getCatalog();

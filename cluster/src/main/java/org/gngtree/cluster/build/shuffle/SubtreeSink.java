@@ -7,7 +7,7 @@ import java.util.concurrent.Semaphore;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.shuffle.RowSegments;
+import org.gngtree.core.shuffle.ShardRows;
 
 /**
  * Collects the rows of one pull exactly once, although a call and its substitutes may race for a partition, or fail within it. As long as
@@ -15,7 +15,7 @@ import org.gngtree.core.shuffle.RowSegments;
  */
 final class SubtreeSink implements AutoCloseable {
     private final Scheduler scheduler;
-    private final RowSegments.Collector collector;
+    private final ShardRows collector;
 
     /** Keeps the calls that wait for the collector off the disk threads. */
     private final Semaphore permit = new Semaphore(1, /* fair= */ true);
@@ -29,7 +29,7 @@ final class SubtreeSink implements AutoCloseable {
     /** Guarded by {@link #collector}. */
     private boolean isClosed;
 
-    SubtreeSink(Scheduler scheduler, List<Integer> partitions, RowSegments.Collector collector) {
+    SubtreeSink(Scheduler scheduler, List<Integer> partitions, ShardRows collector) {
         this.scheduler = scheduler;
         this.collector = collector;
         partitions.forEach(unstartedPartitions::set);
@@ -70,7 +70,7 @@ final class SubtreeSink implements AutoCloseable {
         }
     }
 
-    /** See {@link RowSegments.Collector#addRows}. Call it from a unit of work. */
+    /** See {@link ShardRows#addRows}. Call it from a unit of work. */
     void addRows(RowBlock rows, int[] treeNodeIds, int offset) {
         useCollector(() -> collector.addRows(rows, treeNodeIds, offset));
     }

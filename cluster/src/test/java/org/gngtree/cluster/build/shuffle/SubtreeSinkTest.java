@@ -11,16 +11,28 @@ import java.util.stream.LongStream;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shuffle.RowSegments;
+import org.gngtree.core.shuffle.ShardRows;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Partition i has the rows with the ids from 10 i to 10 i + 9. */
 class SubtreeSinkTest {
+    private static final long FREE_ROW_ID = -1;
+
     private final SystemScheduler scheduler = new SystemScheduler();
-    private final RowBlock collected = new RowBlock(1, 20);
-    private final SubtreeSink sink =
-            new SubtreeSink(scheduler, List.of(0, 1), new RowSegments.Collector(new int[1], List.of(collected)));
+    private final RowBlock collected = new RowBlock(1, 40);
+    private final SubtreeSink sink = new SubtreeSink(
+            scheduler,
+            List.of(0, 1),
+            new ShardRows(new int[1], List.of(new NodeSpec(0, 0, 40, 0, 39, false)), collected));
+
+    @BeforeEach
+    void markFreeRows() {
+        Arrays.fill(collected.getIds(), FREE_ROW_ID);
+    }
 
     @AfterEach
     void closeScheduler() {
@@ -81,7 +93,7 @@ class SubtreeSinkTest {
     }
 
     private long[] listIds() {
-        return Arrays.copyOf(collected.getIds(), collected.getRowCount());
+        return Arrays.stream(collected.getIds()).filter(id -> id != FREE_ROW_ID).toArray();
     }
 
     private static ByteBuffer encodeRows(int firstId, int endId) {

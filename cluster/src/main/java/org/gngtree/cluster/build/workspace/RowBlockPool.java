@@ -1,4 +1,4 @@
-package org.gngtree.cluster.build.shuffle;
+package org.gngtree.cluster.build.workspace;
 
 import java.lang.ref.WeakReference;
 import java.util.Deque;
@@ -6,19 +6,19 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import org.gngtree.core.data.RowBlock;
 
 /**
- * Passes the row blocks of one sort to the next, which saves zeroing them and the collections that large allocations start. A free block
+ * Passes the row blocks of one sort or shard to the next, which saves zeroing them and the collections that large allocations start. A free block
  * is weakly referenced, so it needs no reserved memory. Thread-safe.
  */
-final class RowBlockPool {
+public final class RowBlockPool implements Workspace.StageState {
     private final int dimension;
     private final Deque<WeakReference<RowBlock>> freeBlocks = new ConcurrentLinkedDeque<>();
 
-    RowBlockPool(int dimension) {
+    public RowBlockPool(int dimension) {
         this.dimension = dimension;
     }
 
     /** Returns an empty block with a capacity of {@code rowCount} rows, or up to half more. */
-    RowBlock acquireBlock(int rowCount) {
+    public RowBlock acquireBlock(int rowCount) {
         for (WeakReference<RowBlock> reference; (reference = freeBlocks.pollFirst()) != null; ) {
             RowBlock block = reference.get();
             if (block != null
@@ -32,7 +32,7 @@ final class RowBlockPool {
     }
 
     /** Takes back a block that no thread uses any longer. */
-    void releaseBlock(RowBlock block) {
+    public void releaseBlock(RowBlock block) {
         freeBlocks.addFirst(new WeakReference<>(block));
     }
 }

@@ -1,0 +1,120 @@
+package org.gngtree.core.shuffle;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.SubtreeBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the rows of a shard in one block, with a range for each subtree, and drops those of other tree nodes. Local and cluster builds reuse
+ * that block for the next shard. Not thread-safe, except that different subtrees can be built at once.
+ */
+public final class ShardRows {
+    private final List<NodeSpec> specs;
+    private final RowBlock block;
+    private final RowSegments.Decoder decoder;
+
+    /** Each tree node id in the high half, and its index in {@link #specs} in the low half; ascending. */
+    private final long[] sortedKeys;
+
+    private final int[] firstRows;
+
+    /** The rows that each subtree has received, including those beyond its range. */
+    private final int[] rowCounts;
+
+    /** Null until {@link #startDroppingDuplicates}. */
+    private @Nullable IdSet collectedIds;
+
+    /** {@code specs} describes each of {@code treeNodeIds}. {@code block} must be empty, and should have the capacity for {@link #countRows}. */
+    public ShardRows(int[] treeNodeIds, List<NodeSpec> specs, RowBlock block) {
+        this.specs = specs;
+        this.block = block;
+        decoder = new RowSegments.Decoder(block.getDimension());
+        sortedKeys = new long[treeNodeIds.length];
+        firstRows = new int[treeNodeIds.length];
+        rowCounts = new int[treeNodeIds.length];
+        for (int index = 0; index < treeNodeIds.length; index++) {
+            sortedKeys[index] = ((long) treeNodeIds[index] << Integer.SIZE) | index;
+            firstRows[index] = block.reserveRows(getCapacity(index));
+        }
+        Arrays.sort(sortedKeys);
+    }
+
+    public static int countRows(List<NodeSpec> specs) {
+        return Math.toIntExact(specs.stream().mapToLong(NodeSpec::rowCount).sum());
+    }
+
+    /** From now on, drops each row whose id has been collected. */
+    public void startDroppingDuplicates() {
+        if (collectedIds == null) {
+            IdSet ids = new IdSet(block.getRowCount());
+            for (int index = 0; index < firstRows.length; index++) {
+                int endRow = firstRows[index] + Math.min(rowCounts[index], getCapacity(index));
+                Arrays.stream(block.getIds(), firstRows[index], endRow).forEach(ids::addId);
+            }
+            collectedIds = ids;
+        }
+    }
+
+    /** Adds the rows of all remaining {@link RowSegments} of {@code buffer}. */
+    public void addSegments(ByteBuffer buffer) {
+        while (buffer.hasRemaining()) {
+            addRows(decoder.decodeBlock(buffer), decoder.getTreeNodeIds(), 0);
+        }
+    }
+
+    /** Adds {@code rows}, of which row i belongs to {@code treeNodeIds[offset + i]}. */
+    public void addRows(RowBlock rows, int[] treeNodeIds, int offset) {
+        for (int start = 0, end = 1; start < rows.getRowCount(); start = end++) {
+            while (end < rows.getRowCount() && treeNodeIds[offset + end] == treeNodeIds[offset + start]) {
+                end++;
+            }
+            addRange(rows, start, end, treeNodeIds[offset + start]);
+        }
+    }
+
+    /** Adds the rows from {@code start} below {@code end} of {@code rows} to the subtree {@code treeNodeId}. */
+    public void addRange(RowBlock rows, int start, int end, int treeNodeId) {
+        int position = Arrays.binarySearch(sortedKeys, (long) treeNodeId << Integer.SIZE);
+        position = position >= 0 ? position : -position - 1;
+        if (position == sortedKeys.length || sortedKeys[position] >>> Integer.SIZE != treeNodeId) {
+            return;
+        }
+        int index = (int) sortedKeys[position];
+        if (collectedIds == null) {
+            appendRows(rows, start, end - start, index);
+            return;
+        }
+        for (int row = start; row < end; row++) {
+            if (collectedIds.addId(rows.getId(row))) {
+                appendRows(rows, row, 1, index);
+            }
+        }
+    }
+
+    /** Builds the subtree {@code specs.get(index)} in its range of the block, and throws unless exactly its row count has arrived. */
+    public Subtree buildSubtree(TreeParameters parameters, int index) {
+        if (rowCounts[index] != getCapacity(index)) {
+            throw new IllegalStateException(
+                    "the shuffle delivered " + rowCounts[index] + " rows for " + specs.get(index));
+        }
+        return SubtreeBuilder.build(parameters, specs.get(index), block, firstRows[index]);
+    }
+
+    private void appendRows(RowBlock rows, int firstRow, int rowCount, int index) {
+        int copiedCount = Math.min(rowCount, getCapacity(index) - rowCounts[index]);
+        if (copiedCount > 0) {
+            block.copyRows(rows, firstRow, firstRows[index] + rowCounts[index], copiedCount);
+        }
+        rowCounts[index] += rowCount;
+    }
+
+    private int getCapacity(int index) {
+        return Math.toIntExact(specs.get(index).rowCount());
+    }
+}
