@@ -81,9 +81,9 @@ final class LocalCommands {
             @Option(
                             names = "--batch-size",
                             paramLabel = "N",
-                            defaultValue = "1024",
+                            defaultValue = "1",
                             description =
-                                    "The most kNN queries to search together; 1 measures latency. Default: ${DEFAULT-VALUE}.")
+                                    "The most kNN queries to search together; 1024 suits a print. Default: ${DEFAULT-VALUE}.")
                     int batchSize)
             throws IOException {
         if (batchSize < 1) {

@@ -57,6 +57,8 @@ class LocalCommandsTest {
                 .hasSize(30)
                 .noneMatch(hits -> hits.startsWith("[]"))
                 .isEqualTo(runInProcess("local", "scan", rows, rows, "--file", queries)
+                        .parseHits())
+                .isEqualTo(runInProcess("local", "query", index, "--file", queries, "--batch-size", 1024)
                         .parseHits());
         runInProcess("local", "build", rows, "--output", index).assertFailure(index.toString());
     }

@@ -17,8 +17,8 @@ import org.gngtree.api.QueryRequest;
 
 /** Groups kNN queries into batches within the limits of a node. */
 public final class QueryBatches {
-    /** Overlaps the client's encoding and decoding with the searches, and the slowest worker of one batch with the next. */
-    public static final int DEFAULT_CONCURRENCY = 6;
+    /** Sends a whole print at once, so that each worker scans its codes once for all batches. */
+    public static final int DEFAULT_CONCURRENCY = 12;
 
     private static final int MAX_BODY_BYTES = 1 << 20;
 

@@ -33,8 +33,8 @@ import org.gngtree.core.search.Query;
 public final class CandidateService implements CandidatesApi {
     static final Duration MAX_TIMEOUT = Duration.ofSeconds(CandidatesRequest.MAX_TIMEOUT_SECONDS);
 
-    /** Overlaps the rounds of calls, each of which waits for its slowest worker. */
-    private static final int MIN_CONCURRENT_BATCH_COUNT = 4;
+    /** Starts a whole print at once, so that each worker scans its codes once for all batches. */
+    private static final int MIN_CONCURRENT_BATCH_COUNT = 12;
 
     /** Every batch calls most workers, so smaller ones would cost more in calls than they save in routing. */
     private static final int MIN_BATCH_SIZE = 128;

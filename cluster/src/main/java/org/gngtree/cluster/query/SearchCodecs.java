@@ -19,7 +19,7 @@ public final class SearchCodecs {
     /** Another version may be sent only from a new feature level on. */
     private static final byte FORMAT_VERSION = 1;
 
-    /** Layout: int64 build id, int64 content hash, int64 revision, int64 edit revision, int64 request id, int64 timeout, the filter, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
+    /** Layout: int64 build id, int64 content hash, int64 revision, int64 edit revision, int64 request id, int64 timeout, int32 query count of the batch, the filter, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
     /** Layout: int64 worker time, the int32 count of deferred parts, each with its int32 query index and its rows as hits, then per shard query: the counts, then the hits, which are empty if the shard query was cancelled. */
@@ -35,7 +35,7 @@ public final class SearchCodecs {
         }
         byte[] filter = request.filter().toBytes();
         ByteBuffer buffer = allocateMessage(6 * Long.BYTES
-                + Integer.BYTES
+                + 2 * Integer.BYTES
                 + filter.length
                 + request.shardQueries().size() * (Double.BYTES + 1)
                 + sumSizes(fields));
@@ -44,7 +44,8 @@ public final class SearchCodecs {
                 .putLong(request.snapshot().revision())
                 .putLong(request.snapshot().editRevision())
                 .putLong(request.requestId())
-                .putLong(request.timeoutNanos());
+                .putLong(request.timeoutNanos())
+                .putInt(request.batchQueryCount());
         putField(buffer, filter);
         for (int index = 0; index < request.shardQueries().size(); index++) {
             ShardQuery shardQuery = request.shardQueries().get(index);
@@ -61,6 +62,7 @@ public final class SearchCodecs {
         SnapshotKey snapshot = new SnapshotKey(build, buffer.getLong(), buffer.getLong());
         long requestId = buffer.getLong();
         long timeoutNanos = buffer.getLong();
+        int batchQueryCount = buffer.getInt();
         RowFilter filter = RowFilter.fromBytes(getField(buffer));
         List<ShardQuery> shardQueries = new ArrayList<>();
         while (buffer.hasRemaining()) {
@@ -69,7 +71,7 @@ public final class SearchCodecs {
             shardQueries.add(new ShardQuery(
                     Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
         }
-        return new SearchRequest(snapshot, requestId, timeoutNanos, filter, shardQueries);
+        return new SearchRequest(snapshot, requestId, timeoutNanos, filter, batchQueryCount, shardQueries);
     }
 
     /** A list of indexes is smaller than a bit set, because a worker holds few of a version's shards. */

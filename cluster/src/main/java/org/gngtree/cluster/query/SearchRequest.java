@@ -10,11 +10,17 @@ import org.gngtree.core.attributes.RowFilter;
  *
  * @param requestId identifies the client's request in {@link SearchMethods#CHECK_PROGRESS}
  * @param timeoutNanos how long the sender still waits; the worker then cancels the shard queries
+ * @param batchQueryCount the queries of the client's batch, of which {@code shardQueries} are a part
  */
 public record SearchRequest(
-        SnapshotKey snapshot, long requestId, long timeoutNanos, RowFilter filter, List<ShardQuery> shardQueries) {
+        SnapshotKey snapshot,
+        long requestId,
+        long timeoutNanos,
+        RowFilter filter,
+        int batchQueryCount,
+        List<ShardQuery> shardQueries) {
     public SearchRequest(SnapshotKey snapshot, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {
-        this(snapshot, requestId, timeoutNanos, RowFilter.All.ROWS, shardQueries);
+        this(snapshot, requestId, timeoutNanos, RowFilter.All.ROWS, shardQueries.size(), shardQueries);
     }
 
     public BuildKey getBuild() {

@@ -51,7 +51,22 @@ public final class ReplyAdmission {
     /** Starts {@code producer} once its memory is reserved and the send queues have room for its reply. */
     public <R> CompletableFuture<R> startReply(
             RpcMethod.Purpose purpose, Cost cost, Supplier<CompletableFuture<R>> producer) {
-        return budget.startReservation(selectPool(purpose, cost), cost.peakBytes, getMaxWait(purpose))
+        return startReply(purpose, selectPool(purpose, cost), getMaxWait(purpose), cost, producer);
+    }
+
+    /** Like {@link #startReply}, for a part of a large batch. It never delays a small search, and waits for up to {@code timeout}. */
+    public <R> CompletableFuture<R> startBatchReply(
+            Duration timeout, Cost cost, Supplier<CompletableFuture<R>> producer) {
+        return startReply(RpcMethod.Purpose.QUERY, MemoryPool.BATCH_SEARCHES, timeout, cost, producer);
+    }
+
+    private <R> CompletableFuture<R> startReply(
+            RpcMethod.Purpose purpose,
+            MemoryPool pool,
+            Duration maxWait,
+            Cost cost,
+            Supplier<CompletableFuture<R>> producer) {
+        return budget.startReservation(pool, cost.peakBytes, maxWait)
                 .thenCompose(reservation -> startWithReservation(
                         reservation,
                         cost.replyBytes > MAX_SMALL_MESSAGE_BYTES

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -60,6 +61,14 @@ public final class SearchScheduler {
         return new Job(maxBacklog, isLikelyExpensive);
     }
 
+    /** Returns an expensive job for the work that admitted jobs share. It is never refused. */
+    public Job createSharedJob() {
+        Job job = new Job(Duration.ZERO, /* isAdmittedAsExpensive= */ true);
+        job.markExpensive();
+        job.isShared = true;
+        return job;
+    }
+
     /** Returns the number of jobs that have been admitted. */
     public long getJobCount() {
         return jobCount.get();
@@ -70,10 +79,13 @@ public final class SearchScheduler {
         private final Duration maxBacklog;
         private final AtomicLong cpuNanos = new AtomicLong();
         private final AtomicInteger waitingRunCount = new AtomicInteger();
+        private final Queue<BooleanSupplier> awaitedWork = new ConcurrentLinkedQueue<>();
         private volatile boolean isAdmittedAsExpensive;
         private volatile long progressEndNanoTime;
         private volatile boolean isCancelled;
         private volatile boolean isKnownExpensive;
+        /** The past time of shared work does not predict its remaining time, so it adds nothing to the backlog. */
+        private volatile boolean isShared;
 
         private Job(Duration maxBacklog, boolean isAdmittedAsExpensive) {
             this.maxBacklog = maxBacklog;
@@ -100,11 +112,25 @@ public final class SearchScheduler {
             progressEndNanoTime = scheduler.getNanoTime() + timeout.toNanos();
         }
 
+        /** Lets the job count as progressing whenever {@code isAdvancing} holds, until {@code end} completes. */
+        public void expectProgressWhile(BooleanSupplier isAdvancing, CompletableFuture<?> end) {
+            awaitedWork.add(isAdvancing);
+            end.whenComplete((_, _) -> {
+                expectProgressWithin(STEP_TIMEOUT);
+                awaitedWork.remove(isAdvancing);
+            });
+        }
+
+        public boolean isCancelled() {
+            return isCancelled;
+        }
+
         /** Returns whether the job is slow only because of its cost, or waits in a queue that advances. */
         public boolean isProgressing() {
             long nanoTime = scheduler.getNanoTime();
             return nanoTime - progressEndNanoTime < 0
-                    || (waitingRunCount.get() > 0 && nanoTime - selectQueue().stepNanoTime < STEP_TIMEOUT.toNanos());
+                    || (waitingRunCount.get() > 0 && nanoTime - selectQueue().stepNanoTime < STEP_TIMEOUT.toNanos())
+                    || awaitedWork.stream().anyMatch(BooleanSupplier::getAsBoolean);
         }
 
         /** Makes each future of {@link #startSteps} fail instead of running another step. */
@@ -163,7 +189,7 @@ public final class SearchScheduler {
                     minSliceNanos = elapsedNanos + SLICE.toNanos() - (scheduler.getThreadCpuNanos() - startCpuNanos);
                 }
             } while (hasMoreSteps && elapsedNanos < minSliceNanos);
-            threadNanos += elapsedNanos;
+            threadNanos += job.isShared ? 0 : elapsedNanos;
             job.cpuNanos.addAndGet(scheduler.getThreadCpuNanos() - startCpuNanos);
             if (hasMoreSteps) {
                 job.checkReadmission();

@@ -35,6 +35,16 @@ final class RouteCursor {
     /** Like {@link #findNextSubtree(double)}, but tests a subtree that {@code isCheap} only by its plane with the nearest centre. */
     @Nullable
     Match findNextSubtree(double limit, Predicate<RouteNode> isCheap) {
+        return findNextMatch(limit, 0, isCheap);
+    }
+
+    /** Like {@link #findNextSubtree(double)}, but yields an inner node with at most {@code maxShardCount} shards instead of its subtrees. */
+    @Nullable
+    Match findNextNode(double limit, int maxShardCount) {
+        return findNextMatch(limit, maxShardCount, _ -> false);
+    }
+
+    private @Nullable Match findNextMatch(double limit, int maxShardCount, Predicate<RouteNode> isCheap) {
         for (Entry entry = entries.poll(); entry != null && entry.lowerBound <= limit; entry = entries.poll()) {
             RouteNode node = entry.node;
             if (!node.overlapsShards(shards)) {
@@ -47,7 +57,7 @@ final class RouteCursor {
             if (lowerBound > limit) {
                 continue;
             }
-            if (node.children().isEmpty()) {
+            if (node.children().isEmpty() || node.shards().length <= maxShardCount) {
                 return new Match(node, lowerBound, halfspace);
             }
             if (node.isRegionWithin(shape, limit)) {
@@ -75,7 +85,7 @@ final class RouteCursor {
         }
     }
 
-    /** A subtree, a lower bound of the distance of its rows, and a half-space that contains them. */
+    /** A node, a lower bound of the distance of its rows, and a half-space that contains them. */
     record Match(RouteNode node, double lowerBound, Halfspace halfspace) {
         int getShard() {
             return node.shards()[0];

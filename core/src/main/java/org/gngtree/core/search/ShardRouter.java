@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * The router keeps the centres of the upper tree and the regions of its large nodes, and not its manifest. Thread-safe.
  */
 public final class ShardRouter {
+    /**
+     * {@link #selectShards} does not descend below a node that has at most one in this many shards. Those are on one or two workers,
+     * which repeat the descent anyway. See journal/prints-at-scale.md.
+     */
+    private static final int MIN_TERMINAL_NODE_COUNT = 256;
+
     private final int dimension;
     private final long[] rowCounts;
     private final long totalRowCount;
@@ -71,11 +77,12 @@ public final class ShardRouter {
         RouteCursor cursor = openCursor(query, excluded);
         QueryShape shape = QueryShape.of(query);
         double limit = new HitCollector(query, bound).getDistanceLimit();
-        for (RouteCursor.Match match = cursor.findNextSubtree(limit);
+        int maxShardCount = rowCounts.length / MIN_TERMINAL_NODE_COUNT;
+        for (RouteCursor.Match match = cursor.findNextNode(limit, maxShardCount);
                 match != null;
-                match = cursor.findNextSubtree(limit)) {
+                match = cursor.findNextNode(limit, maxShardCount)) {
             if (match.node().isRegionWithin(shape, limit)) {
-                excluded.clear(match.getShard());
+                Arrays.stream(match.node().shards()).forEach(excluded::clear);
             }
         }
         return createComplement(excluded);

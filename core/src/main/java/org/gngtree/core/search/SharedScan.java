@@ -1,14 +1,12 @@
 package org.gngtree.core.search;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.stream.Collectors;
 import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.ShardIndex;
@@ -32,15 +30,12 @@ public final class SharedScan {
 
     private static final int CANDIDATES_PER_KNN_HIT = 8;
 
-    /** With more tasks, the cache misses on their state cost more than reading the codes again. */
-    private static final int MAX_GROUP_TASK_COUNT = 512;
-
     private static final int MIN_BATCH_TASK_COUNT = 32;
 
     private final List<QueryScanState> searches = new ArrayList<>();
     private final List<RowRequest> requests = new ArrayList<>();
     private final List<QueryScanState> requesters = new ArrayList<>();
-    private final Queue<SubtreePass> pendingPasses = new ArrayDeque<>();
+    private final PassQueue ownPasses = new PassQueue();
 
     private boolean isRoundScanned;
 
@@ -80,25 +75,35 @@ public final class SharedScan {
 
     /** Scans at most one segment. Returns false once {@link #findRowsToMeasure} has nothing left to scan. */
     public boolean advanceScan() {
-        if (isRoundScanned) {
-            return false;
+        if (!ownPasses.isEmpty()) {
+            ownPasses.scanNextSpan();
+            return true;
         }
-        if (pendingPasses.isEmpty()) {
-            int groupCount = Math.ceilDiv(searches.size(), MAX_GROUP_TASK_COUNT);
+        List<SubtreePass> passes = planNextPasses();
+        passes.forEach(pass -> ownPasses.addPass(pass, null));
+        return !isRoundScanned;
+    }
+
+    /**
+     * Replaces {@link #advanceScan} for a scan that shares its passes with others. Returns the passes that a {@link PassQueue} must run
+     * before any other call, or none once {@link #findRowsToMeasure} has nothing left to scan.
+     */
+    public List<SubtreePass> planNextPasses() {
+        List<SubtreePass> passes = new ArrayList<>();
+        while (passes.isEmpty() && !isRoundScanned) {
+            int groupCount = Math.ceilDiv(searches.size(), PassQueue.MAX_VISIT_COUNT);
             for (int group = 0; group < groupCount; group++) {
-                pendingPasses.addAll(planPasses(searches.subList(
+                passes.addAll(planPasses(searches.subList(
                         group * searches.size() / groupCount, (group + 1) * searches.size() / groupCount)));
             }
+            if (passes.isEmpty()) {
+                boolean isPaused = searches.stream().anyMatch(QueryScanState::isPaused);
+                searches.forEach(this::addRequests);
+                countRoundRows();
+                isRoundScanned = !isPaused || !requests.isEmpty();
+            }
         }
-        if (pendingPasses.isEmpty()) {
-            boolean isPaused = searches.stream().anyMatch(QueryScanState::isPaused);
-            searches.forEach(this::addRequests);
-            countRoundRows();
-            isRoundScanned = !isPaused || !requests.isEmpty();
-        } else if (!pendingPasses.element().scanNextSpan()) {
-            pendingPasses.remove();
-        }
-        return !isRoundScanned;
+        return passes;
     }
 
     /** Continues the search, and returns the requests of the current round, or none if the search has finished. */

@@ -17,7 +17,7 @@ import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.SegmentSpan;
 
 /** Scans one subtree in row order for all tasks that visit it, so that they share each pass over its codes. */
-final class SubtreePass {
+public final class SubtreePass {
     /** With so many tasks, each pays only a small part of the cache misses. */
     private static final int MIN_SHARED_TASK_COUNT = 8;
 
@@ -37,6 +37,20 @@ final class SubtreePass {
     void addVisit(QueryScanState search, SubtreeVisit visit) {
         searches.add(search);
         visits.add(visit);
+    }
+
+    /** Takes over the visits of {@code other}, which has the same subtree and other tasks. Neither pass may have started. */
+    void addVisits(SubtreePass other) {
+        searches.addAll(other.searches);
+        visits.addAll(other.visits);
+    }
+
+    int getVisitCount() {
+        return visits.size();
+    }
+
+    IndexSubtree getSubtree() {
+        return subtree;
     }
 
     Codebook getCodebook() {

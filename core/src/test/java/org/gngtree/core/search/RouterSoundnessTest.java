@@ -16,6 +16,7 @@ import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.TestIndex;
 import org.gngtree.core.tree.Hyperbox;
 import org.gngtree.core.tree.UpperTree;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -50,6 +51,27 @@ class RouterSoundnessTest {
                         .as("dimension %d, row %d", dimension, row)
                         .isTrue();
             }
+        }
+    }
+
+    /** With over a thousand shards, the router selects all shards of a small inner node together. */
+    @Test
+    void routerOfManyShardsSelectsTheShardOfEveryMatchingRow() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, 6000, 8);
+        Manifest manifest = TestIndex.build(rows, 2, 4).manifest();
+        ShardRouter router = new ShardRouter(manifest);
+
+        assertThat(manifest.getPlan().getShardCount()).isGreaterThan(1024);
+        for (int row = 0; row < rows.getRowCount(); row += 7) {
+            float[] vector = copyRow(rows, row);
+            vector[row % vector.length] += 0.001f;
+            BitSet shards =
+                    router.selectShards(new Query.Knn(vector, 1), IndependentScan.measureRow(rows, row, vector));
+
+            assertThat(shards.get(findShard(manifest, rows, row)))
+                    .as("row %d", row)
+                    .isTrue();
+            assertThat(shards.cardinality()).isLessThan(100);
         }
     }
 

@@ -74,6 +74,7 @@ final class SearchRelay {
                     request.requestId(),
                     deadline,
                     memory);
+            dispatcher.setBatchQueryCount(request.batchQueryCount());
             Runnable removeCall =
                     runningRequests.addCall(request.requestId(), dispatcher::isProgressing, deadline::cancelRequest);
             try {

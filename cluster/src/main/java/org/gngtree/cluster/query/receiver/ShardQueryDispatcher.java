@@ -61,6 +61,7 @@ final class ShardQueryDispatcher {
     private final RequestMemory memory;
     private final List<Explanation.Step> steps = new ArrayList<>();
 
+    private int minBatchQueryCount;
     private int callCount;
     private long maxWorkerNanos;
 
@@ -89,6 +90,11 @@ final class ShardQueryDispatcher {
         progressNanoTime = node.scheduler().getNanoTime();
         this.deadline = deadline;
         this.memory = memory;
+    }
+
+    /** Declares that the shard queries of this relay are a part of a batch of {@code queryCount}. */
+    void setBatchQueryCount(int queryCount) {
+        minBatchQueryCount = queryCount;
     }
 
     /** Runs {@code shardQueries} on the interactive connections. A worker or a relay cancels a part that has too many hits for those.
@@ -339,7 +345,13 @@ final class ShardQueryDispatcher {
         long requestBytes = ShardQuery.estimateBytes(sentQueries);
         memory.addBytes(requestBytes);
         long timeoutNanos = deadline.limitWait(Deadline.MAX_TIMEOUT).toNanos();
-        return sender.apply(new SearchRequest(snapshot, requestId, timeoutNanos, filter, sentQueries))
+        return sender.apply(new SearchRequest(
+                        snapshot,
+                        requestId,
+                        timeoutNanos,
+                        filter,
+                        Math.max(minBatchQueryCount, shardQueries.size()),
+                        sentQueries))
                 .whenComplete((_, _) -> memory.removeBytes(requestBytes))
                 .thenApply(reply -> {
                     deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));

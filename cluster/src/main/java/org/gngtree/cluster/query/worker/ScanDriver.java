@@ -16,6 +16,7 @@ import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.search.ScopedQuery;
 import org.gngtree.core.search.SearchResult;
 import org.gngtree.core.search.SharedScan;
+import org.gngtree.core.search.SubtreePass;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,12 @@ final class ScanDriver {
     private final ShardRows rows;
     private final DeferredRowCollector deferredRows;
     private final List<ScopedQuery> queries;
+    /** Null if the scan runs its passes itself. */
+    private final @Nullable BatchScanners scanners;
+
     private @Nullable SharedScan scan;
+    /** The passes that {@link #scanners} must run before the next step. */
+    private List<SubtreePass> sharedPasses = List.of();
 
     /** The requests of the current round; none while it is being scanned. */
     private List<RowRequest> requests = List.of();
@@ -45,7 +51,9 @@ final class ScanDriver {
             SearchScheduler.Job job,
             ShardRows rows,
             DeferredRowCollector deferredRows,
+            @Nullable BatchScanners scanners,
             List<ScopedQuery> queries) {
+        this.scanners = scanners;
         this.tasks = tasks;
         this.job = job;
         this.rows = rows;
@@ -54,13 +62,17 @@ final class ScanDriver {
     }
 
     CompletableFuture<List<SearchResult>> startScan() {
-        return job.startSteps(this::runStep)
-                .thenCompose(_ -> missingRequests.isEmpty()
-                        ? CompletableFuture.completedFuture(results)
-                        : tasks.forkTask(this::measureRemotely).thenCompose(_ -> startScan()));
+        return job.startSteps(this::runStep).thenCompose(_ -> {
+            if (scanners != null && !sharedPasses.isEmpty()) {
+                return scanners.startPasses(sharedPasses, queries.size(), job).thenCompose(_ -> startScan());
+            }
+            return missingRequests.isEmpty()
+                    ? CompletableFuture.completedFuture(results)
+                    : tasks.forkTask(this::measureRemotely).thenCompose(_ -> startScan());
+        });
     }
 
-    /** Returns false once the scan has finished, or must wait for rows from the input chunks. */
+    /** Returns false once the scan has finished, or must wait for its shared passes or for rows from the input chunks. */
     private boolean runStep() {
         if (scan == null) {
             scan = new SharedScan(queries, rows);
@@ -78,14 +90,22 @@ final class ScanDriver {
             scan.acceptMeasurements(measurements);
             requests = List.of();
             measurements = new ArrayList<>();
+        } else if (scanners != null) {
+            sharedPasses = scan.planNextPasses();
+            return sharedPasses.isEmpty() && startRound(scan);
         } else if (!scan.advanceScan()) {
-            requests = scan.findRowsToMeasure();
-            if (requests.isEmpty()) {
-                results = scan.getResults();
-                return false;
-            }
+            return startRound(scan);
         }
         return true;
+    }
+
+    /** Takes the next rows to measure, or the results. Returns false in the latter case. */
+    private boolean startRound(SharedScan scanned) {
+        requests = scanned.findRowsToMeasure();
+        if (requests.isEmpty()) {
+            results = scanned.getResults();
+        }
+        return !requests.isEmpty();
     }
 
     private boolean tryDeferMissingRequests() {

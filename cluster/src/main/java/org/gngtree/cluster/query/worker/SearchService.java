@@ -1,5 +1,7 @@
 package org.gngtree.cluster.query.worker;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +27,7 @@ import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.SearchResult;
 import org.gngtree.core.search.ShardRouter;
 
 /**
@@ -32,14 +35,16 @@ import org.gngtree.core.search.ShardRouter;
  * passes from the transport's thread to a search thread and back, without the virtual thread scheduler, which build transfers keep busy.
  */
 public final class SearchService {
-    /** The concurrent scans of one batch beyond the core count. */
+    /** The concurrent scans of one small batch beyond the core count. */
     private static final int EXTRA_SCAN_COUNT = 1;
 
     /** So many of the largest batches can run at the same time. */
     private static final int MIN_CONCURRENT_WAVE_COUNT = 4;
 
-    /** So many searches cannot end within one slice, and a latent of 40 probes has fewer. */
+    /** The batches of a print have more queries, and a latent of 40 probes has fewer. */
     private static final int LARGE_BATCH_QUERY_COUNT = 64;
+    /** A smaller part of a large batch ends sooner by itself than with a circular scan. */
+    private static final int MIN_SHARING_QUERY_COUNT = 8;
 
     private final NodeContext node;
     private final ReplyAdmission admission;
@@ -48,6 +53,7 @@ public final class SearchService {
     private final ManifestCache manifests;
     private final WorkerSearch.Services services;
 
+    private final BatchScanners scanners;
     private final RunningRequests runningRequests = new RunningRequests();
 
     /** The running large batches divide the threads, because a scan decodes its codes once for all its queries. */
@@ -66,6 +72,7 @@ public final class SearchService {
         this.store = store;
         this.edits = edits;
         services = new WorkerSearch.Services(node, shards, rowServices, deletionMasks, new FilterMasks(node));
+        scanners = new BatchScanners(node.searchScheduler(), node.scheduler().getCoreCount());
         admission = new ReplyAdmission(node.memory(), node.rpc());
     }
 
@@ -101,29 +108,41 @@ public final class SearchService {
                 .admitJob(
                         ReplyAdmission.getMaxBacklog(purpose),
                         !isInteractive || request.shardQueries().size() > 1);
-        boolean isLargeBatch = request.shardQueries().size() >= LARGE_BATCH_QUERY_COUNT;
+        boolean isLargeBatch = isInteractive
+                && request.batchQueryCount() >= LARGE_BATCH_QUERY_COUNT
+                && request.shardQueries().size() >= MIN_SHARING_QUERY_COUNT;
         if (isLargeBatch) {
             job.markExpensive();
         }
-        int sharingBatchCount = isLargeBatch ? largeBatchCount.get() + 1 : 1;
+        int coreCount = node.scheduler().getCoreCount();
+        int maxScanCount =
+                isLargeBatch ? Math.ceilDiv(coreCount, largeBatchCount.get() + 1) : coreCount + EXTRA_SCAN_COUNT;
         Optional<ShardRouter> router = manifests.findRouter(request.getBuild());
         SearchWaves waves = SearchWaves.planWaves(
                 request.shardQueries(),
                 new SearchWaves.Limits(
                         isInteractive ? SearchMethods.getHitLimit(request) : Integer.MAX_VALUE,
-                        Math.ceilDiv(node.scheduler().getCoreCount() + EXTRA_SCAN_COUNT, sharingBatchCount),
+                        maxScanCount,
                         node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT,
                         shards -> router.isPresent() ? router.get().countRows(shards) : Long.MAX_VALUE));
         // The pages and quotas of a large search need its exact hits.
         DeferredRowCollector deferredRows = new DeferredRowCollector(
                 request.shardQueries(), method.equals(SearchMethods.SEARCH) ? DeferredRowCollector.MAX_ROW_COUNT : 0);
         WorkerSearch.Options options = new WorkerSearch.Options(
-                purpose, startNanoTime + request.timeoutNanos(), hitLimit, waves, deferredRows, router.orElse(null));
+                purpose,
+                startNanoTime + request.timeoutNanos(),
+                hitLimit,
+                waves,
+                deferredRows,
+                isLargeBatch ? scanners : null,
+                router.orElse(null));
         int countedBatches = isLargeBatch ? 1 : 0;
         largeBatchCount.addAndGet(countedBatches);
         Runnable removeCall = runningRequests.addCall(request.requestId(), job::isProgressing, job::cancelSteps);
-        return admission
-                .startReply(purpose, waves.cost(), new WorkerSearch(services, request, options, job)::startSearch)
+        WorkerSearch search = new WorkerSearch(services, request, options, job);
+        return (isLargeBatch
+                        ? startLargeBatch(request, waves.cost(), search, job)
+                        : admission.startReply(purpose, waves.cost(), search::startSearch))
                 .whenComplete((_, _) -> {
                     removeCall.run();
                     largeBatchCount.addAndGet(-countedBatches);
@@ -132,5 +151,16 @@ public final class SearchService {
                         results,
                         deferredRows.listRows(results),
                         node.scheduler().getNanoTime() - startNanoTime));
+    }
+
+    /** Large batches wait for memory in arrival order. Refusing one would send it to a replica that is as busy, and has no row files. */
+    private CompletableFuture<List<SearchResult>> startLargeBatch(
+            SearchRequest request, ReplyAdmission.Cost cost, WorkerSearch search, SearchScheduler.Job job) {
+        CompletableFuture<Boolean> start = new CompletableFuture<>();
+        job.expectProgressWhile(scanners::isProgressing, start);
+        return admission.startBatchReply(Duration.ofNanos(request.timeoutNanos()), cost, () -> {
+            start.complete(true);
+            return search.startSearch();
+        });
     }
 }

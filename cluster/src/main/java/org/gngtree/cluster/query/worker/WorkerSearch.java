@@ -141,7 +141,9 @@ final class WorkerSearch {
         boolean needsMerging = Arrays.stream(results).anyMatch(Objects::nonNull);
         return options.waves
                 .startWaves(
-                        queries, part -> new ScanDriver(services.node.tasks(), job, rows, options.deferredRows, part))
+                        queries,
+                        part -> new ScanDriver(
+                                services.node.tasks(), job, rows, options.deferredRows, options.scanners, part))
                 .thenCompose(parts -> {
                     BooleanSupplier step = () -> {
                         addResults(queryIndexes, parts);
@@ -166,7 +168,7 @@ final class WorkerSearch {
                         .toList(),
                 query,
                 earlierHits == null ? shardQuery.bound() : Math.min(shardQuery.bound(), earlierHits.getBound(query)),
-                counts -> counts.getHitCount() > hitLimit || isExpired());
+                counts -> counts.getHitCount() > hitLimit || job.isCancelled() || isExpired());
         return options.router == null ? scoped : scoped.withRouter(options.router, selected);
     }
 
@@ -209,6 +211,7 @@ final class WorkerSearch {
      *
      * @param endNanoTime when the sender stops waiting
      * @param hitLimit returns the number of hits above which a range query is cancelled
+     * @param scanners null unless the request shares its passes with other batches
      * @param router null if the manifest is not loaded
      */
     record Options(
@@ -217,5 +220,6 @@ final class WorkerSearch {
             ToLongFunction<Query> hitLimit,
             SearchWaves waves,
             DeferredRowCollector deferredRows,
+            @Nullable BatchScanners scanners,
             @Nullable ShardRouter router) {}
 }
