@@ -12,8 +12,16 @@ files already hold the rows, clustered, and with stable training most subtrees g
 A hard limit in step 1 was my first plan. One subtree can be an eighth of a share, so a worker at 1.04 would evict one, put another worker at 1.10, and get it back in
 the next night. A move must therefore reduce the total excess by a tenth of the rows that it moves, and an unchanged input moves nothing.
 
-**Speed.** The cluster only knew whether a worker is slow enough to be avoided. Shares are now weighted by the square root of the rate at which a worker read in this
-build's pass, between 0.5 and 1.3, and only if that rate differs from the median by a factor of 1.5. Below that, noise would move rows every night. These constants were not tuned.
+**Speed.** A worker's share is the fourth root of the rate at which it read in this build's pass, times the rows that it holds to the power of 3/4, both
+relative to the median, between 0.5 and 1.2. That is a moving average of its speed, which needs no stored state.
+
+My first rule ignored the held rows, and speeds within a factor of 1.5. The traces of 36 one-core machines with 180M rows showed two errors (measured, one night):
+
+- The time until a worker's sixth shard ranged from 12 to 33 s, but correlated with its speed in the same night's pass by only 0.44. One pass is a poor estimate.
+- Stealing in the first build had left the faster workers more shards, with a deviation of 11%. The night returned those rows, so the slower
+  workers also had the most to receive. A received row costs such a machine about twice a local one, and sending it saves the source only a third (calculated).
+
+The speed in a first build correlated with that in another first build by 0.41, and with that in the night by 0.44, so a part of it lasts. The exponent was not tuned.
 
 **Stealing.** A stolen shard crosses the network, and its subtrees return in the next night. At first, a worker stole whenever it could start a shard at once. Nights at
 16M `manifold` rows then moved 6 to 16% of the rows, where the trees differ by 2 to 4%; see the [measurements](bucketed-shuffle.md#measurements). Three rules followed, whose gain is not measured:

@@ -13,6 +13,7 @@ import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.shard.IdColumn;
 import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardShape;
+import org.gngtree.core.tree.Subtree;
 
 /** The first frame of {@link RowFileFormat#WITH_IDS}. It determines the position and the salt of every other section. */
 record RowFileLayout(ShardShape shape, long minId, long maxId) {
@@ -20,8 +21,9 @@ record RowFileLayout(ShardShape shape, long minId, long maxId) {
         return fromIds(
                 content.computeShape(),
                 content.subtrees().stream()
-                        .flatMapToLong(
-                                subtree -> Arrays.stream(subtree.rowOrder()).mapToLong(subtree.rows()::getId)));
+                        .map(Subtree::rows)
+                        .distinct()
+                        .flatMapToLong(rows -> Arrays.stream(rows.getIds(), 0, rows.getRowCount())));
     }
 
     static RowFileLayout fromIds(ShardShape shape, LongStream ids) {

@@ -61,9 +61,53 @@ class SubtreePlacementTest {
     }
 
     @Test
+    void sharesApproachTheSpeedsOverSomeNightsAndThenStay() {
+        double[] speeds = createWeights(WORKER_COUNT);
+        speeds[3] = 0.7;
+        int[] workers = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT)).placeSubtrees(1);
+        long evenShare = totalRowCount / WORKER_COUNT;
+
+        workers = placeNight(workers, speeds);
+        assertThat(sumLoads(workers, WORKER_COUNT)[3]).isBetween(evenShare * 90 / 100, evenShare * 97 / 100);
+        for (int night = 0; night < 20; night++) {
+            workers = placeNight(workers, speeds);
+        }
+
+        assertThat(sumLoads(workers, WORKER_COUNT)[3]).isBetween(evenShare * 70 / 100, evenShare * 85 / 100);
+        assertThat(placeNight(workers, speeds)).isEqualTo(workers);
+    }
+
+    /** In a first build, faster workers steal shards. Returning their rows would load the slower workers twice. */
+    @Test
+    void workersKeepTheRowsThatTheyStoleIfTheyAreStillFaster() {
+        double[] speeds = IntStream.range(0, WORKER_COUNT)
+                .mapToDouble(worker -> 0.85 + 0.015 * worker)
+                .toArray();
+        int[] previous = new SubtreePlacement(rowCounts, speeds).placeSubtrees(1);
+
+        assertThat(placeNight(previous, speeds)).isEqualTo(previous);
+    }
+
+    @Test
+    void workerWithoutRowsOrSpeedGetsAnEvenShare() {
+        assertThat(WorkerShares.computeWeights(new double[] {4, 4, 0, 4}, new double[] {90, 90, 0, 10}))
+                .containsOnly(1);
+    }
+
+    @Test
     void moreWorkersThanSubtreesGetOneEach() {
         assertThat(new SubtreePlacement(new long[] {5, 5, 5}, createWeights(7)).placeSubtrees(1))
                 .doesNotHaveDuplicates();
+    }
+
+    private int[] placeNight(int[] previous, double[] speeds) {
+        return placeAfter(
+                previous,
+                WorkerShares.computeWeights(
+                        speeds,
+                        Arrays.stream(sumLoads(previous, WORKER_COUNT))
+                                .asDoubleStream()
+                                .toArray()));
     }
 
     /** Each subtree has 80% of its rows on its previous worker, and 15% on the next one. */

@@ -19,6 +19,7 @@ import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.shard.ShardAncestry;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.SubtreePlacement;
+import org.gngtree.core.shuffle.WorkerShares;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +29,6 @@ public final class ShardPlanner {
 
     /** The pass measures a worker's speed only if it read for this long. */
     private static final Duration MIN_MEASURED_DURATION = Duration.ofSeconds(1);
-
-    /** A speed within this factor of the median is noise, for which no rows move. */
-    private static final double SPEED_TOLERANCE = 1.5;
-
-    /** Bound the imbalance of disks and queries. */
-    private static final double MIN_WEIGHT = 0.5;
-
-    private static final double MAX_WEIGHT = 1.3;
 
     private ShardPlanner() {}
 
@@ -74,20 +67,16 @@ public final class ShardPlanner {
         return ShardLayout.fromPlan(ShardPlan.fromShards(tree, shards), builders);
     }
 
-    /** A worker's speed in the pass also reflects its disk and the queries of the moment, so only its square root counts. */
     private static double[] computeWeights(Catalog catalog, List<String> workers, RowAssignment assignment) {
         double[] speeds = workers.stream()
                 .mapToDouble(worker -> measureSpeed(
                         catalog.members().get(worker), assignment.getWorkers().get(worker)))
                 .toArray();
-        double[] measured =
-                Arrays.stream(speeds).filter(speed -> speed > 0).sorted().toArray();
-        return Arrays.stream(speeds)
-                .map(speed -> speed == 0 ? 1 : speed / measured[measured.length / 2])
-                .map(ratio -> ratio > SPEED_TOLERANCE || ratio < 1 / SPEED_TOLERANCE
-                        ? Math.clamp(Math.sqrt(ratio), MIN_WEIGHT, MAX_WEIGHT)
-                        : 1)
+        double[] heldRowCounts = workers.stream()
+                .map(worker -> assignment.getWorkers().get(worker))
+                .mapToDouble(summary -> summary == null ? 0 : summary.clusteredRowCount())
                 .toArray();
+        return WorkerShares.computeWeights(speeds, heldRowCounts);
     }
 
     /** Returns rows per nanosecond, or 0 if that is unknown. */
