@@ -36,7 +36,8 @@ import org.gngtree.cluster.runtime.Scheduler;
 public final class TaskDispatcher<R> {
     private static final HedgePolicy SPECULATION = new HedgePolicy(Duration.ofSeconds(2), 1.5, Duration.ofMinutes(3));
 
-    /** Lengthens the delay while tasks are queued. A duplicate then adds load without ending the work sooner. */
+    /** Lengthens the delay while tasks are queued. A duplicate then adds load without ending the work sooner. The same holds for a task that is
+     * costly to move, whose duplicate fetches its input from the straggler. */
     private static final int EARLY_SPECULATION_FACTOR = 4;
 
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
@@ -238,16 +239,17 @@ public final class TaskDispatcher<R> {
         int siblingCount = Math.min(queues.getWorkers().size(), unfinishedCount);
         long reportDelayNanos = HedgePolicy.OVERDUE.getDelayNanos(finishedNanos, siblingCount);
         long stallNanos = HedgePolicy.BUILD.getDelayNanos(finishedNanos, siblingCount);
-        long delayNanos = speculation.getDelayNanos(finishedNanos, siblingCount)
-                * (queues.isEmpty() ? 1 : EARLY_SPECULATION_FACTOR);
+        long tailDelayNanos = speculation.getDelayNanos(finishedNanos, siblingCount);
+        long earlyDelayNanos = tailDelayNanos * EARLY_SPECULATION_FACTOR;
         long duplicateBudget = getDuplicatedTaskLimit()
                 - runningTasks.stream()
                         .filter(task -> task.runningAttemptCount > 1)
                         .count();
-        boolean isClusterLate = areMostWorkersLate(delayNanos);
+        boolean isClusterLate = areMostWorkersLate(queues.isEmpty() ? tailDelayNanos : earlyDelayNanos);
         for (Task task : List.copyOf(runningTasks)) {
             boolean isDuplicated = task.runningAttemptCount > 1;
             double elapsedNanos = getRelativeElapsedNanos(task);
+            long delayNanos = queues.isEmpty() && !task.spec.isCostlyToMove() ? tailDelayNanos : earlyDelayNanos;
             // If two attempts are late, they probably wait for the same source.
             boolean isOverdue = elapsedNanos > (double) delayNanos * Math.max(1, task.runningAttemptCount);
             boolean isAllowed =

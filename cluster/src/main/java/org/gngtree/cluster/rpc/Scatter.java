@@ -54,6 +54,7 @@ public final class Scatter<I, R> {
     private @Nullable Function<I, String> itemDescriber;
     private boolean hedgesSubstitutesEarly = true;
     private @Nullable ProgressCheck progressCheck;
+    private Function<String, @Nullable Long> lastDeliveryNanoTimes = _ -> null;
 
     /**
      * Creates a scatter.
@@ -115,6 +116,15 @@ public final class Scatter<I, R> {
      */
     public Scatter<I, R> checkProgressWith(ProgressCheck check) {
         progressCheck = check;
+        return this;
+    }
+
+    /**
+     * Counts the delay of a call that delivers its result in parts from the latest part, whose time {@code nanoTimeByNode} returns. A large
+     * result from a busy node is then not mistaken for a stall. Returns this scatter.
+     */
+    public Scatter<I, R> trackDeliveriesWith(Function<String, @Nullable Long> nanoTimeByNode) {
+        lastDeliveryNanoTimes = nanoTimeByNode;
         return this;
     }
 
@@ -435,6 +445,10 @@ public final class Scatter<I, R> {
                 if (stragglers.isSlow(group.node)) {
                     substituteGroup(group);
                     continue;
+                }
+                Long deliveryNanoTime = lastDeliveryNanoTimes.apply(group.node);
+                if (deliveryNanoTime != null) {
+                    elapsedNanos = Math.min(elapsedNanos, nanoTime - deliveryNanoTime);
                 }
                 boolean isOverdue = elapsedNanos > hedgePolicy.maxDelay().toNanos();
                 boolean mayHedgeEarly =

@@ -97,7 +97,17 @@ final class SubtreePuller {
                 })
                 .limitConcurrency(computeCallLimit(workspace))
                 .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
+                .trackDeliveriesWith(worker -> findLastDelivery(workspace, request, worker, sink))
                 .streamReplies(request.partitions(), _ -> {});
+    }
+
+    /**
+     * Replacing a row file makes every worker scan its chunks, so its holder may take any time while rows arrive. A build from chunks alone
+     * has replicas that take over a slow source's partitions at a far lower cost.
+     */
+    private static @Nullable Long findLastDelivery(
+            Workspace workspace, SubtreeRequest request, String worker, SubtreeSink sink) {
+        return workspace.getSources(request.job()).hasRowFiles() ? sink.findLastDelivery(worker) : null;
     }
 
     private int computeCallLimit(Workspace workspace) {
@@ -136,6 +146,9 @@ final class SubtreePuller {
         SubtreeReply reply = SubtreeReply.readFrom(message);
         sink.startPartitions(reply.startedPartitions());
         sink.addSegments(message);
+        if (!reply.equals(SubtreeReply.SORTING)) {
+            sink.recordDelivery(worker);
+        }
         return reply;
     }
 

@@ -3,11 +3,14 @@ package org.gngtree.cluster.build.shuffle;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shuffle.ShardRows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the rows of one pull exactly once, although a call and its substitutes may race for a partition, or fail within it. As long as
@@ -24,6 +27,7 @@ final class SubtreeSink implements AutoCloseable {
     private final BitSet unstartedPartitions = new BitSet();
 
     private final BitSet unfinishedPartitions = new BitSet();
+    private final Map<String, Long> deliveryNanoTimes = new ConcurrentHashMap<>();
     private volatile boolean mayRepeatRows;
 
     /** Guarded by {@link #collector}. */
@@ -56,6 +60,16 @@ final class SubtreeSink implements AutoCloseable {
     /** Records that all rows of {@code partitions} have been added. */
     synchronized void finishPartitions(List<Integer> partitions) {
         partitions.forEach(unfinishedPartitions::clear);
+    }
+
+    void recordDelivery(String worker) {
+        deliveryNanoTimes.put(worker, scheduler.getNanoTime());
+    }
+
+    /** Returns the time at which rows from {@code worker} were last added. */
+    @Nullable
+    Long findLastDelivery(String worker) {
+        return deliveryNanoTimes.get(worker);
     }
 
     /** On a virtual thread, the decoding would delay the queries that share its carrier. */

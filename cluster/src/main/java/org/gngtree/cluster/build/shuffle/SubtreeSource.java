@@ -48,6 +48,7 @@ final class SubtreeSource {
                             .flip());
                 case FileRows rows -> readRows(workspace, request.job(), rows, sink::addRows);
             }
+            sink.recordDelivery(node.getName());
         }
         return page.header;
     }

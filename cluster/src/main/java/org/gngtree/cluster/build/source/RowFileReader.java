@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a slice of a row file, without the rows of removed files and the deleted ones. The shard's index supplies the payloads. */
 final class RowFileReader implements PartitionReader {
+    /** A pull reads page by page, and each page would wait in the background pool for work that takes seconds. */
+    private static final Scheduler.WorkClass WORK_CLASS = Scheduler.WorkClass.SOURCE;
+
     private final SourceFiles files;
     private final SourceInput input;
     private final SourceVersion version;
@@ -121,7 +124,7 @@ final class RowFileReader implements PartitionReader {
 
     private Selection loadIds(int[] rows) {
         String name = version.key().getRowsName(slice.shardIndex());
-        long[] storedIds = files.store().readBulk(name, Scheduler.WorkClass.BACKGROUND, source -> {
+        long[] storedIds = files.store().readBulk(name, WORK_CLASS, source -> {
             RowFile file = openFile(source, name);
             return file.hasIds() ? file.readIds(rows) : new long[0];
         });
@@ -168,9 +171,7 @@ final class RowFileReader implements PartitionReader {
         }
         return files.node()
                 .scheduler()
-                .runWork(
-                        Scheduler.WorkClass.BACKGROUND,
-                        () -> attributes.attachPayloads(rows, input.columns(), destination));
+                .runWork(WORK_CLASS, () -> attributes.attachPayloads(rows, input.columns(), destination));
     }
 
     private void streamValues(Selection selection, int preferredRowCount, Consumer<RowBlock> visitor) {
@@ -181,7 +182,7 @@ final class RowFileReader implements PartitionReader {
         int blockRowCount = Math.min(
                 ChunkReader.chooseBlockRowCount(preferredRowCount, input.dimension()),
                 selection.rows[selection.rows.length - 1] - selection.rows[0] + 1);
-        files.store().readBulk(name, Scheduler.WorkClass.BACKGROUND, source -> {
+        files.store().readBulk(name, WORK_CLASS, source -> {
             openFile(source, name).streamRows(selection.rows, selection.ids, blockRowCount, visitor);
             return true;
         });

@@ -69,6 +69,10 @@ public final class SourcePlan {
         return version != null && isMostlyLost(lostRowCount, version.manifest().getRowCount());
     }
 
+    public boolean hasRowFiles() {
+        return version != null;
+    }
+
     /** Returns the indexes of the partitions, ascending. */
     public List<Integer> listPartitionIndexes() {
         return partitionIndexes;

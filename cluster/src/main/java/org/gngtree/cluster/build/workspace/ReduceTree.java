@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build.workspace;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,6 +21,10 @@ import org.gngtree.cluster.rpc.Scatter;
  */
 public final class ReduceTree<A, R> {
     private static final int AGGREGATOR_CANDIDATE_COUNT = 2;
+
+    /** Hedging the holder of a row file makes every worker scan its chunks, which takes about this long on one core. */
+    private static final HedgePolicy ROW_FILE_POLICY =
+            new HedgePolicy(Duration.ofSeconds(12), 4, HedgePolicy.BUILD.maxDelay());
 
     private final NodeContext node;
     private final PassRunner<A, R> passRunner;
@@ -86,10 +91,8 @@ public final class ReduceTree<A, R> {
                 node.peers().callNode(worker, method, new Request(job, arguments, indexes, childHeight));
         ReduceTotal<R> total = new ReduceTotal<>(task);
         if (childHeight == 0) {
-            workspace
-                    .getOwners()
-                    .createScatter(receivedJob, HedgePolicy.BUILD, call)
-                    .streamReplies(partitions, total::addReply);
+            HedgePolicy policy = workspace.getSources(job).hasRowFiles() ? ROW_FILE_POLICY : HedgePolicy.BUILD;
+            workspace.getOwners().createScatter(receivedJob, policy, call).streamReplies(partitions, total::addReply);
         } else {
             Scatter<List<String>, byte[]> scatter = new Scatter<>(
                     node.scheduler(),
