@@ -47,6 +47,8 @@ class Dataset:
     Every search is exact and is answered by one version of the index, however many requests it takes. `version`
     selects that version, and `min_version` is the oldest one that may answer; the default is the latest one.
     `min_revision` is the oldest revision that may answer; the client raises it to the highest of its earlier answers.
+    `include_unindexed` adds the rows that were imported since the latest version. No version is then pinned, so each
+    request of a large search covers all imports that were acknowledged before it.
     `filter` restricts a search to the rows that meet its conditions, as in `{"finger": {"in": [1, 2]}}`.
     `attributes` names the attribute columns whose values come with each hit. `case_id` goes into the audit log.
     Coordinates are rounded to float32, and distances are squared Euclidean distances in float64.
@@ -95,7 +97,9 @@ class Dataset:
         allow_rounding: bool = False,
         replace_by: str | None = None,
     ) -> DatasetStatus:
-        """Creates the dataset or appends to it: all rows or none. They become searchable with the next build.
+        """Creates the dataset or appends to it: all rows or none.
+
+        Until the next build, only `include_unindexed` finds them.
 
         Args:
             rows: An array of shape (count, dimension). It is read chunk by chunk, so a memory map may exceed memory.
@@ -205,6 +209,7 @@ class Dataset:
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
+        include_unindexed: bool = False,
     ) -> Neighbors:
         """Returns the `k` nearest rows of each query: `distances, ids = dataset.search(queries, k)`.
 
@@ -215,7 +220,7 @@ class Dataset:
             raise ValueError(f"k must be between 1 and {MAX_K}, got {k}")
         vectors = self._convert_coordinates("queries", queries, 1, 2)
         matrix = np.atleast_2d(vectors)
-        version_fields: JsonObject = {"version": version, "min_version": min_version, "min_revision": min_revision}
+        version_fields = _select_version(version, min_version, min_revision, include_unindexed)
         send_query = self._create_sender(filter, attributes, case_id)
         answers = collect_hits(lambda: iterate_neighbors(send_query, matrix, k, version_fields))
         return stack_neighbors(answers, (*vectors.shape[:-1], k), _list_names(attributes))
@@ -234,6 +239,7 @@ class Dataset:
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
+        include_unindexed: bool = False,
     ) -> CandidateList:
         """Ranks groups of rows, such as persons, by the votes of up to 10,000 vectors, in one request.
 
@@ -249,10 +255,7 @@ class Dataset:
             "limit": operator.index(limit),
             "include_matches": bool(include_matches),
             "case_id": case_id,
-            "version": version,
-            "min_version": min_version,
-            "min_revision": min_revision,
-        }
+        } | _select_version(version, min_version, min_revision, include_unindexed)
         create_request = partial(create_vector_request, matrix, f"{self._path}/candidates")
         send_query = partial(self._send_with_generation, create_request)
         return parse_candidates(self._revisions.fetch_latest_answers(self.name, fields, send_query))
@@ -269,6 +272,7 @@ class Dataset:
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
+        include_unindexed: bool = False,
     ) -> Hits:
         """Returns all rows whose squared distance from `vector` is at most `radius * radius`, or `squared_radius`.
 
@@ -286,6 +290,7 @@ class Dataset:
                     version=version,
                     min_version=min_version,
                     min_revision=min_revision,
+                    include_unindexed=include_unindexed,
                 )
             )
         )
@@ -301,6 +306,7 @@ class Dataset:
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
+        include_unindexed: bool = False,
     ) -> Hits:
         """Returns all rows within the bounds, inclusive."""
         return merge_pages(
@@ -314,6 +320,7 @@ class Dataset:
                     version=version,
                     min_version=min_version,
                     min_revision=min_revision,
+                    include_unindexed=include_unindexed,
                 )
             )
         )
@@ -331,6 +338,7 @@ class Dataset:
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
+        include_unindexed: bool = False,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_radius` in pages of ascending id ranges. Only the first page can be empty."""
         query = {"type": "radius", "vector": self._encode_vector("vector", vector)} | _encode_radius(
@@ -340,7 +348,7 @@ class Dataset:
             self._create_sender(filter, attributes, case_id),
             query,
             page_size,
-            {"version": version, "min_version": min_version, "min_revision": min_revision},
+            _select_version(version, min_version, min_revision, include_unindexed),
         )
 
     def iterate_box_pages(
@@ -355,6 +363,7 @@ class Dataset:
         version: int | None = None,
         min_version: int | None = None,
         min_revision: int | None = None,
+        include_unindexed: bool = False,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_box` in pages of ascending id ranges. Only the first page can be empty."""
         query = {
@@ -366,7 +375,7 @@ class Dataset:
             self._create_sender(filter, attributes, case_id),
             query,
             page_size,
-            {"version": version, "min_version": min_version, "min_revision": min_revision},
+            _select_version(version, min_version, min_revision, include_unindexed),
         )
 
     def get_row(self, row_id: int, *, filter: Filter | None = None) -> NDArray[np.float32]:
@@ -428,6 +437,17 @@ class Dataset:
         reply = self._caller.execute_request(request)
         self._generations.record_reply(self.name, reply["generation"], snapshot)
         return parse_dataset_status(reply)
+
+
+def _select_version(
+    version: int | None, min_version: int | None, min_revision: int | None, include_unindexed: bool
+) -> JsonObject:
+    return {
+        "version": version,
+        "min_version": min_version,
+        "min_revision": min_revision,
+        "include_unindexed": True if include_unindexed else None,
+    }
 
 
 def _create_json_request(path: str, fields: JsonObject) -> Request:

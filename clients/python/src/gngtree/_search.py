@@ -51,7 +51,8 @@ def iterate_neighbors(
     batches = [queries[start : start + batch_size] for start in range(first_count, len(queries), batch_size)]
     executor = ThreadPoolExecutor(_CONCURRENT_BATCH_COUNT)
     try:
-        for answers in executor.map(partial(send_batch, fields={"version": first_answers[0].version}), batches):
+        later_fields = _pin_version(version_fields, first_answers[0].version)
+        for answers in executor.map(partial(send_batch, fields=later_fields), batches):
             yield from answers
     finally:
         executor.shutdown(wait=False, cancel_futures=True)
@@ -76,7 +77,12 @@ def iterate_pages(
             yield page
         if len(page) < page_size:
             return
-        page_fields = {"version": page.version, "after_id": page.ids.max()}
+        page_fields = _pin_version(version_fields, page.version) | {"after_id": page.ids.max()}
+
+
+def _pin_version(version_fields: JsonObject, version: int) -> JsonObject:
+    """Returns the fields of the requests that follow an answer from `version`."""
+    return version_fields if version_fields.get("include_unindexed") else {"version": version}
 
 
 def collect_hits(start_search: Callable[[], Iterator[Hits]]) -> list[Hits]:

@@ -2,7 +2,7 @@
 
 import { callApi, getDatasetPath } from './api.js';
 import { createElement, createNote, createTable } from './dom.js';
-import { formatCount, formatSeconds } from './format.js';
+import { describeRows, formatCount, formatSeconds } from './format.js';
 
 /** Returns the `version` that answered, and the elements of the answer as `content`. The node reads `file`. */
 export async function searchCandidates(dataset, file, options, signal) {
@@ -10,7 +10,7 @@ export async function searchCandidates(dataset, file, options, signal) {
   const { vectors, messages } = await callApi(decodePath, await readFile(file), signal);
   const answer = await callApi(getDatasetPath(dataset, 'candidates'), { ...options, vectors }, signal);
   const summary = `${answer.candidates.length} candidates for ${formatCount(vectors.length)} vectors, `
-    + `from version ${answer.version} at revision ${answer.revision}, in ${formatSeconds(answer.elapsed_seconds)}.`;
+    + `from ${describeRows(options, answer)} at revision ${answer.revision}, in ${formatSeconds(answer.elapsed_seconds)}.`;
   const table = createTable([
     [options.group_by, (candidate) => candidate.value, 'text'],
     ['Votes', (candidate) => formatCount(candidate.score), 'number'],

@@ -33,3 +33,8 @@ export function formatTime(time) {
 export function sumValues(values) {
   return values.reduce((sum, value) => sum + value, 0);
 }
+
+/** Names the rows that `answer` covers. */
+export function describeRows(query, answer) {
+  return [answer.version > 0 && `version ${answer.version}`, query.include_unindexed && 'the unindexed rows'].filter(Boolean).join(' and ');
+}

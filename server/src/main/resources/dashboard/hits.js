@@ -2,7 +2,7 @@
 
 import { callApi, getDatasetPath } from './api.js';
 import { createElement, createNote, createTable } from './dom.js';
-import { formatCount, formatSeconds } from './format.js';
+import { describeRows, formatCount, formatSeconds } from './format.js';
 
 /** The most hits that the page requests for a range query, and lists for any query. */
 export const MAX_HIT_COUNT = 1000;
@@ -17,7 +17,7 @@ export async function searchHits(dataset, query, signal) {
 async function fetchAnswer(path, query, signal) {
   const answer = await callApi(path, query, signal);
   return query.type === 'radius' && answer.ids.length === query.limit
-    ? callApi(path, { ...query, type: 'knn', version: answer.version, k: query.limit, radius: undefined, limit: undefined }, signal)
+    ? callApi(path, { ...query, type: 'knn', version: query.include_unindexed ? undefined : answer.version, k: query.limit, radius: undefined, limit: undefined }, signal)
     : answer;
 }
 
@@ -30,7 +30,7 @@ function createContent(query, answer) {
     distances && ['Squared distance', (index) => distances[index].toPrecision(7), 'number'],
   ].filter(Boolean);
   const notes = [
-    `${formatCount(ids.length)} hits from version ${answer.version} in ${formatSeconds(answer.elapsed_seconds)}.`,
+    `${formatCount(ids.length)} hits from ${describeRows(query, answer)} in ${formatSeconds(answer.elapsed_seconds)}.`,
     ids.length === query.limit && `These are the ${query.type === 'radius' ? 'nearest hits' : 'hits with the smallest ids'}; there may be more.`,
     ids.length > MAX_HIT_COUNT && `The first ${formatCount(MAX_HIT_COUNT)} are listed.`,
   ].filter(Boolean);

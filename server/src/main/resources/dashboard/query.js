@@ -22,6 +22,7 @@ export function setQueryTarget(newTarget) {
     discardAnswer();
   }
   target = newTarget;
+  fields.unindexed.disabled = target.pinnedVersion !== undefined;
   setContent('group-columns', ...['label', ...listAttributeNames()].map((name) => createElement('option', { dataset: { key: name } }, name)));
   getElement('random-query').disabled = target.dimension === undefined;
   setContent('query-title', target.version === undefined
@@ -35,9 +36,15 @@ function listAttributeNames() {
   return (target.status?.attribute_columns ?? []).map((column) => column.name);
 }
 
+function includesUnindexed() {
+  return fields.unindexed.checked && target.pinnedVersion === undefined;
+}
+
 function showWarning() {
   const { problem, pinnedVersion, latestVersion, status } = target;
-  if (pinnedVersion < latestVersion) {
+  if (includesUnindexed() && !problem?.endsWith('does not exist.')) {
+    showMessage('query-warning', '');
+  } else if (pinnedVersion < latestVersion) {
     showMessage('query-warning', `Searches use version ${pinnedVersion}, but the latest is version ${latestVersion}.`);
   } else if (search?.version < latestVersion) {
     showMessage('query-warning', `This answer is from version ${search.version}. Search again to use version ${latestVersion}.`);
@@ -83,7 +90,12 @@ function readQuery() {
   if (target.dataset === undefined) {
     throw new Error(target.problem ?? 'Enter the name of a dataset.');
   }
-  const options = { version: target.pinnedVersion, filter: readFilter(), case_id: fields.case.value.trim() || undefined };
+  const options = {
+    version: target.pinnedVersion,
+    include_unindexed: includesUnindexed() || undefined,
+    filter: readFilter(),
+    case_id: fields.case.value.trim() || undefined,
+  };
   const attributes = listAttributeNames();
   const query = { ...options, type: fields.type.value, attributes: attributes.length > 0 ? attributes : undefined };
   switch (query.type) {

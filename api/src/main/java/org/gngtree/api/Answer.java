@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The complete result of a query, ordered by (distance, id). A box answer has no distances and is ordered by id.
  *
+ * @param version 0 if the query included the unindexed rows of a dataset without a version
  * @param labels one label per id if the version has labels; empty for a row that was imported without one
  * @param attributes for each attribute that the query names, one value per id: null, a {@link Long}, or a {@link String},
  *     which for a date has the form YYYY-MM-DD

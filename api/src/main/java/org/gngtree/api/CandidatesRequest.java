@@ -27,7 +27,8 @@ public record CandidatesRequest(
         @Nullable Long knownGeneration,
         @Nullable Long minRevision,
         @Nullable String knownClusterId,
-        @Nullable Double timeoutSeconds)
+        @Nullable Double timeoutSeconds,
+        @Nullable Boolean includeUnindexed)
         implements CaseRequest {
     public static final int MAX_VECTOR_COUNT = 10_000;
     public static final int MAX_BODY_BYTES = 32 << 20;
@@ -60,7 +61,8 @@ public record CandidatesRequest(
                 .setKnownGeneration(knownGeneration)
                 .setMinRevision(minRevision)
                 .setKnownClusterId(knownClusterId)
-                .setTimeoutSeconds(timeoutSeconds);
+                .setTimeoutSeconds(timeoutSeconds)
+                .setIncludeUnindexed(includeUnindexed);
     }
 
     /** Sets the components by name. */
@@ -79,6 +81,7 @@ public record CandidatesRequest(
         private @Nullable Long minRevision;
         private @Nullable String knownClusterId;
         private @Nullable Double timeoutSeconds;
+        private @Nullable Boolean includeUnindexed;
 
         private Builder() {}
 
@@ -152,6 +155,11 @@ public record CandidatesRequest(
             return this;
         }
 
+        public Builder setIncludeUnindexed(@Nullable Boolean value) {
+            includeUnindexed = value;
+            return this;
+        }
+
         public CandidatesRequest build() {
             return new CandidatesRequest(
                     vectors,
@@ -167,7 +175,8 @@ public record CandidatesRequest(
                     knownGeneration,
                     minRevision,
                     knownClusterId,
-                    timeoutSeconds);
+                    timeoutSeconds,
+                    includeUnindexed);
         }
     }
 }

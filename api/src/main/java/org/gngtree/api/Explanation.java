@@ -25,7 +25,7 @@ public record Explanation(
     /**
      * One round of calls.
      *
-     * @param name {@code seed}, {@code search} or {@code large}
+     * @param name {@code seed}, {@code search}, {@code large} or {@code unindexed}
      * @param callCount the calls that the receiving node started, hedged and failed ones included
      * @param workerSeconds the longest time from the arrival of a call at a worker to the end of its search
      */

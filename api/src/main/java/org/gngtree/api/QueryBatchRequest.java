@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param attributes the attribute columns whose values come with each hit
  * @param filter restricts every answer to the rows that pass it
  * @param caseId a reference that goes into the audit entry
+ * @param includeUnindexed whether the answer also covers the rows that the latest version lacks; it excludes {@code version}
  */
 public record QueryBatchRequest(
         @Nullable List<QueryRequest> queries,
@@ -27,7 +28,8 @@ public record QueryBatchRequest(
         @Nullable Double timeoutSeconds,
         @Nullable List<String> attributes,
         @Nullable Filter filter,
-        @Nullable String caseId)
+        @Nullable String caseId,
+        @Nullable Boolean includeUnindexed)
         implements CaseRequest {
     public static final int MAX_QUERY_COUNT = 256;
 
@@ -42,7 +44,7 @@ public record QueryBatchRequest(
             @Nullable Long version,
             @Nullable Long minVersion,
             @Nullable Double timeoutSeconds) {
-        this(queries, version, minVersion, null, null, null, timeoutSeconds, null, null, null);
+        this(queries, version, minVersion, null, null, null, timeoutSeconds, null, null, null, null);
     }
 
     /** Returns a batch for the latest version. */
@@ -61,7 +63,8 @@ public record QueryBatchRequest(
                 timeoutSeconds,
                 attributes,
                 filter,
-                caseId);
+                caseId,
+                includeUnindexed);
     }
 
     public QueryBatchRequest withKnownGeneration(@Nullable Long newKnownGeneration) {
@@ -75,7 +78,8 @@ public record QueryBatchRequest(
                 timeoutSeconds,
                 attributes,
                 filter,
-                caseId);
+                caseId,
+                includeUnindexed);
     }
 
     public QueryBatchRequest withMinRevision(@Nullable Long newMinRevision) {
@@ -93,7 +97,8 @@ public record QueryBatchRequest(
                 timeoutSeconds,
                 attributes,
                 filter,
-                caseId);
+                caseId,
+                includeUnindexed);
     }
 
     public QueryBatchRequest withAttributes(@Nullable List<String> newAttributes) {
@@ -108,6 +113,21 @@ public record QueryBatchRequest(
         return withOptions(attributes, filter, newCaseId);
     }
 
+    public QueryBatchRequest withIncludeUnindexed(@Nullable Boolean newIncludeUnindexed) {
+        return new QueryBatchRequest(
+                queries,
+                version,
+                minVersion,
+                knownGeneration,
+                minRevision,
+                knownClusterId,
+                timeoutSeconds,
+                attributes,
+                filter,
+                caseId,
+                newIncludeUnindexed);
+    }
+
     private QueryBatchRequest withOptions(
             @Nullable List<String> newAttributes, @Nullable Filter newFilter, @Nullable String newCaseId) {
         return new QueryBatchRequest(
@@ -120,6 +140,7 @@ public record QueryBatchRequest(
                 timeoutSeconds,
                 newAttributes,
                 newFilter,
-                newCaseId);
+                newCaseId,
+                includeUnindexed);
     }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param attributes the attribute columns whose values come with each hit
  * @param filter restricts the answer to the rows that pass it
  * @param caseId a reference that goes into the audit entry
+ * @param includeUnindexed whether the answer also covers the rows that the latest version lacks; it excludes {@code version}
  */
 public record QueryRequest(
         @Nullable String type,
@@ -45,7 +46,8 @@ public record QueryRequest(
         @Nullable QueryPlan plan,
         @Nullable List<String> attributes,
         @Nullable Filter filter,
-        @Nullable String caseId)
+        @Nullable String caseId,
+        @Nullable Boolean includeUnindexed)
         implements CaseRequest {
 
     public static QueryRequest createKnn(float[] vector, int k) {
@@ -86,7 +88,8 @@ public record QueryRequest(
                 plan,
                 attributes,
                 filter,
-                caseId);
+                caseId,
+                includeUnindexed);
     }
 
     public QueryRequest withVersion(@Nullable Long newVersion) {
@@ -137,6 +140,31 @@ public record QueryRequest(
         return withOptions(afterId, limit, timeoutSeconds, explain, plan, attributes, filter, newCaseId);
     }
 
+    public QueryRequest withIncludeUnindexed(@Nullable Boolean newIncludeUnindexed) {
+        return new QueryRequest(
+                type,
+                vector,
+                k,
+                radius,
+                squaredRadius,
+                lower,
+                upper,
+                version,
+                minVersion,
+                knownGeneration,
+                minRevision,
+                knownClusterId,
+                afterId,
+                limit,
+                timeoutSeconds,
+                explain,
+                plan,
+                attributes,
+                filter,
+                caseId,
+                newIncludeUnindexed);
+    }
+
     private static QueryRequest create(
             String type,
             double @Nullable [] vector,
@@ -153,6 +181,7 @@ public record QueryRequest(
                 squaredRadius,
                 lower,
                 upper,
+                null,
                 null,
                 null,
                 null,
@@ -194,7 +223,8 @@ public record QueryRequest(
                 plan,
                 attributes,
                 filter,
-                caseId);
+                caseId,
+                includeUnindexed);
     }
 
     private QueryRequest withOptions(
@@ -226,7 +256,8 @@ public record QueryRequest(
                 newPlan,
                 newAttributes,
                 newFilter,
-                newCaseId);
+                newCaseId,
+                includeUnindexed);
     }
 
     static double[] toDoubles(float[] values) {

@@ -70,6 +70,11 @@ final class CandidatesCommand implements Callable<Integer> {
     @Nullable
     Long minRevision;
 
+    @Option(
+            names = "--include-unindexed",
+            description = "Also search the rows that were imported since the latest version.")
+    boolean includesUnindexed;
+
     @Mixin
     ProbeFileOptions probeOptions;
 
@@ -98,6 +103,7 @@ final class CandidatesCommand implements Callable<Integer> {
                     .setVersion(version)
                     .setMinVersion(minVersion)
                     .setMinRevision(minRevision)
+                    .setIncludeUnindexed(includesUnindexed)
                     .build();
             console.printResult(client.findCandidates(dataset, request));
         }

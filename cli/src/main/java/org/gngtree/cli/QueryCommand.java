@@ -76,6 +76,11 @@ abstract sealed class QueryCommand implements Callable<Integer> {
     @Nullable
     String caseId;
 
+    @Option(
+            names = "--include-unindexed",
+            description = "Also search the rows that were imported since the latest version.")
+    boolean includesUnindexed;
+
     @Mixin
     ConnectionOptions connection;
 
@@ -132,7 +137,8 @@ abstract sealed class QueryCommand implements Callable<Integer> {
 
     private QueryRequest applyDefaults(QueryRequest request) {
         return request.withAttributes(request.attributes() == null ? attributes : request.attributes())
-                .withCaseId(request.caseId() == null ? caseId : request.caseId());
+                .withCaseId(request.caseId() == null ? caseId : request.caseId())
+                .withIncludeUnindexed(Objects.requireNonNullElse(request.includeUnindexed(), includesUnindexed));
     }
 
     private QueryRequest applyMinRevision(QueryRequest request) {

@@ -249,6 +249,14 @@ class ClusterCommandsIT {
     private void assertBuildHasLabels(List<String> expectedLabels) throws IOException {
         Path query =
                 Files.writeString(directory.resolve("all.jsonl"), "{\"type\": \"knn\", \"vector\": [0], \"k\": 9}");
+        assertThat(runApiCommand("query", "prints", "--file", query, "--include-unindexed")
+                        .parseJson()
+                        .path("labels")
+                        .valueStream()
+                        .map(JsonNode::asString))
+                .containsAll(expectedLabels);
+        runApiCommand("query", "prints", "--file", query, "--include-unindexed", "--version", 1)
+                .assertFailure("either 'version' or 'include_unindexed'");
         runApiCommand("build", "submit", "prints", "--wait").assertSuccess();
         JsonNode answer = runApiCommand("query", "prints", "--file", query).parseJson();
         assertThat(answer.path("labels").valueStream().map(JsonNode::asString))

@@ -67,7 +67,8 @@ public final class QueryBatches {
                 .withMinRevision(null)
                 .withAttributes(null)
                 .withFilter(null)
-                .withCaseId(null);
+                .withCaseId(null)
+                .withIncludeUnindexed(null);
         return new QueryBatchRequest(
                         queries.stream()
                                 .map(query -> bare.withVector(query.vector()))
@@ -79,7 +80,8 @@ public final class QueryBatches {
                 .withMinRevision(first.minRevision(), first.knownClusterId())
                 .withAttributes(first.attributes())
                 .withFilter(first.filter())
-                .withCaseId(first.caseId());
+                .withCaseId(first.caseId())
+                .withIncludeUnindexed(first.includeUnindexed());
     }
 
     /** See {@link QueryCalls#runKnnQueries}. */
@@ -95,6 +97,9 @@ public final class QueryBatches {
             batches.add(queries.subList(start, start + countBatchQueries(queries, start)));
         }
         List<List<Answer>> answers = runConcurrently(batches, batch -> sendBatch(api, dataset, batch));
+        if (Boolean.TRUE.equals(template.includeUnindexed())) {
+            return answers.stream().flatMap(List::stream).toList();
+        }
         long version = answers.stream()
                 .mapToLong(batch -> batch.get(0).version())
                 .max()

@@ -27,7 +27,7 @@ public sealed interface QueryCalls extends QueryApi permits GngTreeClient {
                 .fetchAnswers(dataset, ApiCall.createForDataset("POST", dataset, "/query-batch"), request);
     }
 
-    /** Answers the kNN query {@code template} for each of any number of {@code vectors}, from one version and in concurrent batches. */
+    /** Answers the kNN query {@code template} for each of any number of {@code vectors}, in concurrent batches. They share one version, unless they include unindexed rows. */
     default List<Answer> runKnnQueries(String dataset, QueryRequest template, float[][] vectors) {
         return QueryBatches.runQueries(this, dataset, template, vectors);
     }

@@ -79,7 +79,8 @@ class DeletionFaultTest {
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
         tasks.add(repeatUntil(end, 15, () -> changeRows(tasks)));
         tasks.add(repeatUntil(end, 30, this::changeVersions));
-        tasks.add(repeatUntil(end, 2, this::sendQuery));
+        tasks.add(repeatUntil(end, 2, () -> sendQuery(false)));
+        tasks.add(repeatUntil(end, 2, () -> sendQuery(true)));
         tasks.add(repeatUntil(end, 2, this::readRow));
         end.join();
         injector.stopInjection();
@@ -137,12 +138,13 @@ class DeletionFaultTest {
         }
     }
 
-    private void sendQuery() {
+    private void sendQuery(boolean includesUnindexed) {
         long minRevision = scenario.completeRevision;
         float[] probe = scenario.model
                 .getRow(random.nextInt(scenario.model.countRows()))
                 .vector();
-        QueryRequest request = random.nextBoolean() ? QueryRequest.createKnn(probe, 30) : DeletionScenario.ALL_ROWS;
+        QueryRequest request = (random.nextBoolean() ? QueryRequest.createKnn(probe, 30) : DeletionScenario.ALL_ROWS)
+                .withIncludeUnindexed(includesUnindexed);
         boolean isScan = random.drawChance(0.1);
         try {
             Answer answer = client.callNode(

@@ -78,15 +78,30 @@ final class DeletionModel {
                 .toArray();
     }
 
-    void checkAnswer(QueryRequest request, Answer answer, BuildStatus build) {
+    /** Returns the rows that an answer from a build of {@code buildRevision} covers, which is 0 without a version. */
+    private long[] listSearchedIds(QueryRequest request, long buildRevision, long revision) {
+        long[] currentIds = Boolean.TRUE.equals(request.includeUnindexed()) ? listIds(revision, revision) : new long[0];
+        return LongStream.concat(Arrays.stream(listIds(buildRevision, revision)), Arrays.stream(currentIds))
+                .distinct()
+                .toArray();
+    }
+
+    private float[] listValues() {
         float[] values = new float[rows.size() * DIMENSION];
         IntStream.range(0, rows.size())
                 .forEach(id -> System.arraycopy(getRow(id).vector, 0, values, id * DIMENSION, DIMENSION));
-        long[] expectedIds =
-                ReferenceScan.scanRows(values, DIMENSION, listIds(build.revision(), answer.revision()), request)
-                        .stream()
-                        .mapToLong(ReferenceScan.Hit::id)
-                        .toArray();
+        return values;
+    }
+
+    void checkAnswer(QueryRequest request, Answer answer, BuildStatus build) {
+        long[] expectedIds = ReferenceScan.scanRows(
+                        listValues(),
+                        DIMENSION,
+                        listSearchedIds(request, answer.version() == 0 ? 0 : build.revision(), answer.revision()),
+                        request)
+                .stream()
+                .mapToLong(ReferenceScan.Hit::id)
+                .toArray();
 
         assertThat(answer.ids())
                 .as("version %d at revision %d", answer.version(), answer.revision())

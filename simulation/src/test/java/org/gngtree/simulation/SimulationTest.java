@@ -27,6 +27,7 @@ class SimulationTest {
                         "answers checked",
                         "labelled answers checked",
                         "filtered answers checked",
+                        "answers with unindexed rows checked",
                         "imports with attributes",
                         "candidate lists checked",
                         "file removals",

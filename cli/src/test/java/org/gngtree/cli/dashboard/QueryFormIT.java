@@ -92,6 +92,19 @@ class QueryFormIT extends DashboardFixture {
     }
 
     @Test
+    void includesUnindexedRowsUnlessAVersionIsSelected() throws InterruptedException {
+        api.setDatasets(formatDataset("prints", 2, 1, 2));
+        openDashboard();
+        browser.clickElement("[name=unindexed]");
+        searchVector("1 2", "and the unindexed rows");
+        assertThat(api.queries.getLast().request().includeUnindexed()).isTrue();
+
+        selectVersion(2);
+        searchVector("1 2", "from version 1 in");
+        assertThat(api.queries.getLast().request().includeUnindexed()).isNull();
+    }
+
+    @Test
     void neverSwitchesTheDatasetByItself() throws InterruptedException {
         openForm();
         api.setDatasets(formatDataset("faces", 2, 1), formatDataset("prints", 2, 1));

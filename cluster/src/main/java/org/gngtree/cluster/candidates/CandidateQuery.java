@@ -41,6 +41,7 @@ record CandidateQuery(
         List<Query> queries = createQueries(vectors, k);
         QueryRequest scope = QueryRequest.createKnn(vectors[0], k)
                 .withFilter(request.filter())
+                .withIncludeUnindexed(request.includeUnindexed())
                 .withVersion(request.version())
                 .withMinVersion(request.minVersion())
                 .withKnownGeneration(request.knownGeneration())

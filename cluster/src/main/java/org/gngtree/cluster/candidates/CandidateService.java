@@ -64,7 +64,10 @@ public final class CandidateService implements CandidatesApi {
                         .cancelOnDisconnect(RequestContext.getCurrent());
                 RequestMemory ownMemory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS)) {
             Voting voting = startVoting(
-                    dataset, query, deadline, RequestMemory.findCurrent().orElse(ownMemory));
+                    queries.takeSnapshot(dataset, query.scope(), deadline),
+                    query,
+                    deadline,
+                    RequestMemory.findCurrent().orElse(ownMemory));
             voting.search.runAdmitted(query.queries(), () -> countVotes(voting, dataset, request));
             return createList(
                     voting,
@@ -73,9 +76,17 @@ public final class CandidateService implements CandidatesApi {
     }
 
     /** The node that received the request has admitted it. */
-    private CandidateList countDelegatedBatch(String dataset, CandidatesRequest batch, Deadline deadline) {
+    private CandidateList countDelegatedBatch(
+            String dataset, CandidatesRequest batch, Snapshot.RowSet rows, Deadline deadline) {
+        CandidateQuery query = CandidateQuery.parseRequest(batch);
+        Snapshot snapshot =
+                queries.takeSnapshot(dataset, query.scope(), deadline).withEndRowId(rows.endRowId());
+        if (!snapshot.describeRows().equals(rows)) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE, "the rows have changed since revision " + batch.minRevision());
+        }
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
-            Voting voting = startVoting(dataset, CandidateQuery.parseRequest(batch), deadline, memory);
+            Voting voting = startVoting(snapshot, query, deadline, memory);
             countBatch(voting, 0, voting.query.queries());
             if (memory.getReservedBytes() > MAX_DELEGATED_BYTES) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the votes exceed " + MAX_DELEGATED_BYTES + " bytes");
@@ -84,16 +95,10 @@ public final class CandidateService implements CandidatesApi {
         }
     }
 
-    private Voting startVoting(String dataset, CandidateQuery query, Deadline deadline, RequestMemory memory) {
-        SnapshotSearch search = queries.openSearch(dataset, query.scope(), query.queries(), "vectors", deadline);
-        Snapshot snapshot = search.getSnapshot();
-        GroupColumns groupColumns = GroupColumns.resolveColumns(
-                query.groupBy(),
-                snapshot.catalog().requireDataset(dataset).getSchema(),
-                snapshot.catalog()
-                        .requireBuild(snapshot.version().buildId())
-                        .specification()
-                        .labelled());
+    private Voting startVoting(Snapshot snapshot, CandidateQuery query, Deadline deadline, RequestMemory memory) {
+        SnapshotSearch search = queries.openSearch(snapshot, query.scope(), query.queries(), "vectors", deadline);
+        GroupColumns groupColumns =
+                GroupColumns.resolveColumns(query.groupBy(), snapshot.dataset().getSchema(), snapshot.hasLabels());
 
         return new Voting(search, query, groupColumns, new VoteCounter(query.includesMatches(), memory), deadline);
     }
@@ -112,7 +117,10 @@ public final class CandidateService implements CandidatesApi {
     private void countVotes(Voting voting, String dataset, CandidatesRequest request) {
         List<Query> all = voting.query.queries();
         int k = all.getFirst().getMaxHitCount();
-        List<String> delegates = k <= MAX_DELEGATED_K ? queries.listFirstHops() : List.of();
+        List<String> delegates =
+                k <= MAX_DELEGATED_K && voting.search.getSnapshot().findBuild().isPresent()
+                        ? queries.listFirstHops()
+                        : List.of();
         int concurrency = Math.max(MIN_CONCURRENT_BATCH_COUNT, queries.usesRelays() ? delegates.size() : 0);
         int maxBatchSize = Math.min(QueryBatchRequest.MAX_QUERY_COUNT, QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k);
         int batchCount =
@@ -137,7 +145,7 @@ public final class CandidateService implements CandidatesApi {
         });
     }
 
-    /** Adds the votes of the vectors from {@code start} below {@code end} if {@code delegate} counts them on the same snapshot. */
+    /** Adds the votes of the vectors from {@code start} below {@code end} if {@code delegate} counts them on the same rows. */
     private boolean tryDelegate(
             Voting voting, String delegate, String dataset, CandidatesRequest request, int start, int end) {
         if (delegate.equals(node.getName())) {
@@ -148,13 +156,16 @@ public final class CandidateService implements CandidatesApi {
                 .setVectors(Arrays.copyOfRange(Objects.requireNonNull(request.vectors()), start, end))
                 .setVersion(snapshot.version().number())
                 .setMinVersion(null)
+                .setIncludeUnindexed(null)
                 .setMinRevision(snapshot.revision())
                 .setKnownGeneration(snapshot.generation())
                 .build();
         Optional<CandidateList> reply = delegation
-                .tryDelegate(delegate, dataset, batch, voting.deadline)
-                .filter(list -> Objects.equals(list.revision(), snapshot.revision())
-                        && Objects.equals(list.generation(), snapshot.generation()));
+                .tryDelegate(delegate, dataset, batch, snapshot.describeRows(), voting.deadline)
+                .filter(list -> Objects.equals(list.generation(), snapshot.generation())
+                        && Objects.equals(
+                                list.clusterId(),
+                                node.getClusterId(snapshot.catalog()).toString()));
         reply.ifPresent(list -> voting.votes.addGroups(start, list.candidates()));
         return reply.isPresent();
     }
@@ -162,9 +173,8 @@ public final class CandidateService implements CandidatesApi {
     private void countBatch(Voting voting, int firstVectorIndex, List<Query> batch) {
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS)) {
             List<Hits> hits = voting.search.findNeighbours(batch, voting.query.bound(), memory);
-            Snapshot snapshot = voting.search.getSnapshot();
             AnswerColumns fetched = columns.fetchColumns(
-                    snapshot.catalog(), snapshot.version(), voting.columns.attributes(), hits, voting.deadline, memory);
+                    voting.search.getSnapshot(), voting.columns.attributes(), hits, voting.deadline, memory);
             for (int index = 0; index < hits.size(); index++) {
                 long[] ids = hits.get(index).ids();
                 voting.votes.addVotes(firstVectorIndex + index, ids, voting.columns.readValues(fetched, index, ids));

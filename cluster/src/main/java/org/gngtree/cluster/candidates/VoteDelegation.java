@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.RunningRequests;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -46,7 +47,7 @@ final class VoteDelegation {
                     new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos), ErrorCode.UNAVAILABLE)) {
                 Runnable removeCall = runningRequests.addCall(request.requestId, () -> true, deadline::cancelRequest);
                 try {
-                    CandidateList reply = counter.countBatch(request.dataset, request.batch, deadline);
+                    CandidateList reply = counter.countBatch(request.dataset, request.batch, request.rows, deadline);
                     node.rpc().awaitSendQueues(COUNT_VOTES.purpose());
                     return reply;
                 } finally {
@@ -59,9 +60,10 @@ final class VoteDelegation {
     }
 
     /** Returns the votes of {@code delegate} for {@code batch}, or empty if this node must count them itself. */
-    Optional<CandidateList> tryDelegate(String delegate, String dataset, CandidatesRequest batch, Deadline deadline) {
+    Optional<CandidateList> tryDelegate(
+            String delegate, String dataset, CandidatesRequest batch, Snapshot.RowSet rows, Deadline deadline) {
         long requestId = node.scheduler().getRandomLong();
-        Request request = new Request(dataset, batch, requestId, deadline.getRemainingNanos());
+        Request request = new Request(dataset, batch, rows, requestId, deadline.getRemainingNanos());
         List<CompletableFuture<CandidateList>> calls = new ArrayList<>();
         Scatter.CallStarter<Boolean, Optional<CandidateList>> callStarter = (name, _) -> {
             if (name.equals(node.getName())) {
@@ -91,11 +93,11 @@ final class VoteDelegation {
         return RpcMethod.define(name, RpcMethod.Purpose.QUERY, Deadline.MAX_TIMEOUT, Long.class, Boolean.class);
     }
 
-    /** Returns all groups for which the vectors of a batch vote, with lists as their values. */
+    /** Returns all groups for which the vectors of a batch vote, with lists as their values, or throws if the node no longer has {@code rows}. */
     @FunctionalInterface
     interface BatchCounter {
-        CandidateList countBatch(String dataset, CandidatesRequest batch, Deadline deadline);
+        CandidateList countBatch(String dataset, CandidatesRequest batch, Snapshot.RowSet rows, Deadline deadline);
     }
 
-    record Request(String dataset, CandidatesRequest batch, long requestId, long timeoutNanos) {}
+    record Request(String dataset, CandidatesRequest batch, Snapshot.RowSet rows, long requestId, long timeoutNanos) {}
 }

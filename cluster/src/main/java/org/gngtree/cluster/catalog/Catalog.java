@@ -308,9 +308,7 @@ public record Catalog(
                 versions,
                 getGeneration(name),
                 getDatasetRevision(name),
-                dataset.input().files().isEmpty()
-                        ? lastId + 1
-                        : dataset.input().files().getFirst().firstBuildId(),
+                Math.min(lastId + 1, dataset.findFirstBuildId()),
                 schema.labelColumn(),
                 schema.attributeColumns(),
                 dataset.countUnindexedRows(),

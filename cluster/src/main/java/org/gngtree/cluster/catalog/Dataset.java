@@ -75,11 +75,25 @@ public record Dataset(
 
     /** Returns the number of rows that the next build would read, and that the latest version lacks. */
     long countUnindexedRows() {
-        return input.streamPresentFiles()
-                .filter(file ->
-                        versions.isEmpty() || !file.isInputOf(versions.getLast().buildId()))
+        Version latest = findLatestVersion().orElse(Version.NONE);
+        return input.files().stream()
+                .filter(file -> file.isUnindexedIn(latest))
                 .mapToLong(InputFile::countLiveRows)
                 .sum();
+    }
+
+    /** Returns whether the last file that begins at or before {@code rowId} is unindexed. */
+    public boolean isUnindexed(long rowId) {
+        return input.findFile(rowId)
+                .filter(file -> file.isUnindexedIn(findLatestVersion().orElse(Version.NONE)))
+                .isPresent();
+    }
+
+    /** Returns a lower bound of the ids of this dataset's builds that exceeds those of an earlier dataset with its name. */
+    public long findFirstBuildId() {
+        return input.files().isEmpty()
+                ? Long.MAX_VALUE
+                : input.files().getFirst().firstBuildId();
     }
 
     /** Throws if {@code target} contains a removed file that the latest version omits. */

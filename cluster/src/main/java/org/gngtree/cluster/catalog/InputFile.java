@@ -32,6 +32,11 @@ public record InputFile(
         return firstBuildId <= buildId && (endBuildId == null || buildId < endBuildId);
     }
 
+    /** Returns whether the next build would read this file, and {@code version} lacks it. */
+    boolean isUnindexedIn(Version version) {
+        return endBuildId == null && !isInputOf(version.buildId());
+    }
+
     boolean hasLabels() {
         return chunks.getFirst().hasLabels();
     }

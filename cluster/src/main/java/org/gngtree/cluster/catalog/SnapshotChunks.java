@@ -36,12 +36,21 @@ public final class SnapshotChunks {
 
     /** Selects the chunks of the current revision, which the next build would read. */
     public static SnapshotChunks selectCurrent(Dataset dataset) {
-        return new SnapshotChunks(dataset, file -> file.endBuildId() == null, null, Long.MAX_VALUE);
+        return selectFiles(dataset, file -> file.endBuildId() == null);
     }
 
     /** Selects the chunks of the current revision, of the retained versions and of the unfinished builds. */
     public static SnapshotChunks selectRetained(Dataset dataset) {
-        return new SnapshotChunks(dataset, _ -> true, null, Long.MAX_VALUE);
+        return selectFiles(dataset, _ -> true);
+    }
+
+    static SnapshotChunks selectFiles(Dataset dataset, Predicate<InputFile> fileFilter) {
+        return new SnapshotChunks(dataset, fileFilter, null, Long.MAX_VALUE);
+    }
+
+    /** Starts with the newest file, which decides at once in a dataset whose imports all have labels. */
+    boolean hasLabels() {
+        return dataset.input().files().reversed().stream().anyMatch(fileFilter.and(InputFile::hasLabels));
     }
 
     /** Returns these chunks with the deletions up to the later {@code newRevision}. */

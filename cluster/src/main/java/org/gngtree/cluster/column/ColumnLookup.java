@@ -15,7 +15,7 @@ import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
-import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rows.ChunkLocator;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -103,14 +103,12 @@ public final class ColumnLookup {
 
     /** Returns the labels and the {@code attributes} of {@code answers}. They are valid while {@code memory} is open. */
     public AnswerColumns fetchColumns(
-            Catalog catalog,
-            Version version,
+            Snapshot snapshot,
             List<AttributeDefinition> attributes,
             List<Hits> answers,
             Deadline deadline,
             RequestMemory memory) {
-        boolean hasLabels =
-                catalog.requireBuild(version.buildId()).specification().labelled();
+        boolean hasLabels = snapshot.hasLabels();
         if (!hasLabels && attributes.isEmpty()) {
             return AnswerColumns.NONE;
         }
@@ -120,7 +118,7 @@ public final class ColumnLookup {
             columns.add(ColumnSelector.LABEL);
         }
         long maxRowBytes = ColumnSelector.computeMaxRowBytes(columns);
-        ChunkLocator locator = new ChunkLocator(node, catalog, version.buildId());
+        ChunkLocator locator = new ChunkLocator(node, snapshot);
         ColumnReader reader = new ColumnReader(
                 node, hedgePolicy, new ColumnReader.Sources(locator::groupByChunk, locator::getReplicas), memory);
         long[] sortedIds = ColumnReader.sortDistinctIds(concatenateIds(answers, memory));
@@ -145,7 +143,7 @@ public final class ColumnLookup {
                         attributes.isEmpty() ? "labels" : "labels and attributes",
                         sortedIds.length,
                         answers.size(),
-                        version);
+                        snapshot.findPagingVersion());
             }
             holdsValues &= idCount == sortedIds.length || byteCount * sortedIds.length / idCount <= maxHeldBytes;
             if (!holdsValues) {
@@ -193,10 +191,12 @@ public final class ColumnLookup {
         return node.tasks().mapParallel(pieceIds, ROUND_PIECE_COUNT, ids -> reader.fetchPiece(columns, ids, deadline));
     }
 
-    private static ApiException createLimitError(String subject, int hitCount, int answerCount, Version version) {
+    private static ApiException createLimitError(
+            String subject, int hitCount, int answerCount, @Nullable Long version) {
         String advice = answerCount > 1
                 ? "send fewer queries at once"
-                : "page through them with \"version\": " + version.number() + ", \"limit\" and \"after_id\"";
+                : "page through them with " + (version == null ? "" : "\"version\": " + version + ", ")
+                        + "\"limit\" and \"after_id\"";
         return new ApiException(
                 ErrorCode.TOO_MANY_HITS,
                 "the " + subject + " of the " + hitCount + " hits exceed " + MAX_TOTAL_CHAR_COUNT + " characters; "

@@ -69,6 +69,7 @@ import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.cluster.storage.MonitoredDisk;
 import org.gngtree.cluster.storage.OrphanedFiles;
 import org.gngtree.cluster.storage.ReplicaReconciler;
+import org.gngtree.cluster.tail.TailWorker;
 import org.gngtree.cluster.verify.VersionVerifier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,7 @@ public final class ClusterNode {
     private final RowServices rows;
     private final EditCache edits;
     private final DeletionMasks deletionMasks;
+    private final TailWorker tailWorker;
     private final RowPreloader rowPreloader;
     private final RowFileRefiller refiller;
     private final CellFileRefiller cellRefiller;
@@ -160,6 +162,8 @@ public final class ClusterNode {
         new ChunkRestorer(node, store, edits).registerHandlers();
 
         new SearchService(node, store, edits, deletionMasks, shards, manifests, rows).registerHandlers();
+        tailWorker = new TailWorker(node, transfer, edits);
+        tailWorker.registerHandlers();
         ManifestRebuilder.registerHandler(node, shards);
         ClusterClock.registerHandler(node);
         new ThroughputProbe(node.scheduler(), node.peers(), node.settings().transferBytes())
@@ -245,6 +249,7 @@ public final class ClusterNode {
             if (coordinator == null) {
                 startMaintenance("Recording versions", rows::recordVersions);
                 startMaintenance("Discarding masks", deletionMasks::discardOldMasks);
+                startMaintenance("Discarding unindexed rows", tailWorker::discardUnusedRuns);
                 startMaintenance("Closing files", rows::closeStaleFiles);
                 startMaintenance("Refilling row files", refiller::refillRowFiles);
                 startMaintenance("Refilling cell files", cellRefiller::refillCellFiles);

@@ -22,6 +22,11 @@ public final class QueryParser {
         if (request.version() != null && request.minVersion() != null) {
             throw new ApiException(ErrorCode.INVALID_REQUEST, "give either 'version' or 'min_version', not both");
         }
+        if (request.version() != null && Boolean.TRUE.equals(request.includeUnindexed())) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "give either 'version' or 'include_unindexed', not both: the unindexed rows follow the latest version");
+        }
         if (request.minRevision() != null) {
             Arguments.checkRange("min_revision", request.minRevision(), 0, Long.MAX_VALUE);
         }
@@ -82,17 +87,18 @@ public final class QueryParser {
     }
 
     /** Refuses {@code hitCount} hits for the {@code queryCount} queries of one request if they are too many. */
-    public static void checkHitCount(long hitCount, int queryCount, long version) {
+    public static void checkHitCount(long hitCount, int queryCount, @Nullable Long version) {
         if (hitCount > Query.MAX_HIT_COUNT) {
             throw createHitCountError(queryCount, version);
         }
     }
 
-    public static ApiException createHitCountError(int queryCount, long version) {
+    /** {@code version} is null if the pages must not name one. */
+    public static ApiException createHitCountError(int queryCount, @Nullable Long version) {
         String advice = queryCount > 1
                 ? "send fewer queries at once"
-                : "to page through them, repeat it with \"version\": " + version
-                        + " and a \"limit\", and set \"after_id\" to the largest id of the previous page";
+                : "to page through them, repeat it with " + (version == null ? "" : "\"version\": " + version + " and ")
+                        + "a \"limit\", and set \"after_id\" to the largest id of the previous page";
         return new ApiException(
                 ErrorCode.TOO_MANY_HITS,
                 (queryCount > 1 ? "the batch" : "the query") + " has more than " + Query.MAX_HIT_COUNT + " hits; "
@@ -121,6 +127,9 @@ public final class QueryParser {
             if (query.attributes() != null) {
                 throw new ApiException(ErrorCode.INVALID_REQUEST, name + ": 'attributes' belongs to the batch");
             }
+            if (query.includeUnindexed() != null) {
+                throw new ApiException(ErrorCode.INVALID_REQUEST, name + ": 'include_unindexed' belongs to the batch");
+            }
             if (query.filter() != null || query.caseId() != null) {
                 throw new ApiException(
                         ErrorCode.INVALID_REQUEST, name + ": 'filter' and 'case_id' belong to the batch");
@@ -128,6 +137,7 @@ public final class QueryParser {
             checked.add(query.withAttributes(batch.attributes())
                     .withFilter(batch.filter())
                     .withCaseId(batch.caseId())
+                    .withIncludeUnindexed(batch.includeUnindexed())
                     .withVersion(batch.version())
                     .withMinVersion(batch.minVersion())
                     .withKnownGeneration(batch.knownGeneration())

@@ -64,7 +64,8 @@ public final class SearchMethods {
         return Math.clamp(4L * MAX_HIT_LIMIT / queryCount, MIN_HIT_LIMIT, MAX_HIT_LIMIT);
     }
 
-    private static RpcMethod<Long, Boolean> defineControl(String name) {
+    /** Defines a call about the request with the given id. */
+    public static RpcMethod<Long, Boolean> defineControl(String name) {
         return RpcMethod.define(name, RpcMethod.Purpose.QUERY, Deadline.MAX_TIMEOUT, Long.class, Boolean.class);
     }
 

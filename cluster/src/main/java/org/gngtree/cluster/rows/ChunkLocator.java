@@ -8,6 +8,7 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.membership.NodeContext;
 
@@ -16,18 +17,39 @@ public final class ChunkLocator {
     private final NodeContext node;
     private final Catalog catalog;
     private final SnapshotChunks chunks;
-    private final Build.Specification specification;
+    private final boolean usesRowFiles;
 
     /** Creates a locator from a {@code catalog} that lists the whole input of build {@code buildId}. */
     public ChunkLocator(NodeContext node, Catalog catalog, long buildId) {
+        this(
+                node,
+                catalog,
+                SnapshotChunks.selectForBuild(catalog, buildId),
+                usesRowFiles(catalog.requireBuild(buildId)));
+    }
+
+    /** Creates a locator of all rows of {@code snapshot}. */
+    public ChunkLocator(NodeContext node, Snapshot snapshot) {
+        this(
+                node,
+                snapshot.catalog(),
+                snapshot.selectChunks(),
+                snapshot.findBuild().filter(ChunkLocator::usesRowFiles).isPresent());
+    }
+
+    private ChunkLocator(NodeContext node, Catalog catalog, SnapshotChunks chunks, boolean usesRowFiles) {
         this.node = node;
         this.catalog = catalog;
-        specification = catalog.requireBuild(buildId).specification();
-        chunks = SnapshotChunks.selectForBuild(catalog, buildId);
+        this.chunks = chunks;
+        this.usesRowFiles = usesRowFiles;
+    }
+
+    private static boolean usesRowFiles(Build build) {
+        return build.specification().plan().rowFiles() != ExecutionPlan.RowFiles.NONE;
     }
 
     boolean usesRowFiles() {
-        return specification.plan().rowFiles() != ExecutionPlan.RowFiles.NONE;
+        return usesRowFiles;
     }
 
     int getDimension() {

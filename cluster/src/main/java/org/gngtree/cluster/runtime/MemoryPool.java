@@ -48,6 +48,8 @@ public enum MemoryPool {
     SAMPLE_CACHE(1.0 / 64, 0),
     /** The masks of recent filters, and dense copies of their matching codes. */
     FILTER_CACHE(1.0 / 8, 0),
+    /** The unindexed rows that queries include, with their columns and indexes. */
+    TAIL_CACHE(1.0 / 8, 0),
     /** Decoded manifests and their routers, which can be read again from disk. It lies outside {@link #TOTAL_FRACTION}. */
     MANIFEST_CACHE(1.0 / 16, 0),
     /** Resident index files. */
@@ -100,6 +102,7 @@ public enum MemoryPool {
         return this == BUILD_CACHE
                 || this == SAMPLE_CACHE
                 || this == FILTER_CACHE
+                || this == TAIL_CACHE
                 || this == MANIFEST_CACHE
                 || this == SHARD_CACHE;
     }

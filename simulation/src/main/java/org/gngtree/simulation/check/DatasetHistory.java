@@ -18,6 +18,7 @@ import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.DatasetAnswer;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.data.RowBlock;
@@ -47,6 +48,7 @@ public final class DatasetHistory {
     private long acknowledgedRowCount;
     private long acknowledgedVersion;
     private long answeredRevision;
+    private long acknowledgedRevision;
 
     public DatasetHistory(Trace trace, String name, int dimension) {
         this(trace, name, dimension, TrainingVariant.STABLE);
@@ -86,6 +88,11 @@ public final class DatasetHistory {
         return answeredRevision;
     }
 
+    /** Returns the revision of the last acknowledged append or removal. */
+    public long getAcknowledgedRevision() {
+        return acknowledgedRevision;
+    }
+
     public float[] getRow(long id) {
         return Arrays.copyOfRange(input.getValues(), (int) id * dimension, ((int) id + 1) * dimension);
     }
@@ -93,6 +100,7 @@ public final class DatasetHistory {
     /** Records the reply to the append or removal that began last. */
     public void acknowledgeChange(DatasetStatus status) {
         acknowledgedRowCount = input.getRowCount();
+        acknowledgedRevision = status.revision();
         checkStatus(status, acknowledgedRowCount, 0);
     }
 
@@ -227,7 +235,7 @@ public final class DatasetHistory {
     /** Builds the tree on one thread from all rows, without upper levels, chunks or shards. */
     private String computeDigest(BuildStatus build) {
         TreeParameters parameters = new TreeParameters(build.seed(), build.leafSize(), trainingVariant);
-        long[] ids = input.listIds(build.rowCount());
+        long[] ids = input.listIds(input.listFiles(build.rowCount()), null);
         NodeSpec root = NodeSpec.createRoot(parameters, ids.length, ids[0], ids[ids.length - 1]);
         RowBlock rows = new RowBlock(dimension, ids.length);
         Arrays.stream(ids).forEach(id -> rows.addRow(id, input.getValues(), (int) id * dimension));
@@ -235,18 +243,30 @@ public final class DatasetHistory {
                 .formatHex(SubtreeBuilder.build(parameters, root, rows).root().hash());
     }
 
-    private void checkAnswer(RecordedAnswer recorded, @Nullable BuildStatus build) {
-        if (build == null) {
-            trace.reportViolation(
-                    "answer-version", recorded.source + " named the unknown version " + recorded.answer.version());
-            return;
+    /** Returns the files whose rows {@code answer} must cover. {@code build} is that of its version, if there is one. */
+    private List<ImportedFile> listSearchedFiles(
+            String source, DatasetAnswer answer, @Nullable Boolean includeUnindexed, @Nullable BuildStatus build) {
+        boolean includesUnindexed = Boolean.TRUE.equals(includeUnindexed);
+        trace.require(
+                build != null || (includesUnindexed && answer.version() == 0),
+                "answer-version",
+                () -> source + " named the unknown version " + answer.version());
+        long rowCount = build == null ? 0 : build.rowCount();
+        checkAnswerRevision(source, answer, input.findRevision(rowCount));
+        List<ImportedFile> files = includesUnindexed
+                ? input.listFilesWithUnindexed(rowCount, Objects.requireNonNull(answer.revision()))
+                : input.listFiles(rowCount);
+        if (files.size() > input.listFiles(rowCount).size()) {
+            trace.incrementCounter("answers with unindexed rows checked");
         }
-        checkAnswerRevision(recorded.source, recorded.answer, input.findRevision(build.rowCount()));
+        return files;
+    }
+
+    private void checkAnswer(RecordedAnswer recorded, @Nullable BuildStatus build) {
+        List<ImportedFile> files =
+                listSearchedFiles(recorded.source, recorded.answer, recorded.request.includeUnindexed(), build);
         List<ReferenceScan.Hit> expected = ReferenceScan.scanRows(
-                input.getValues(),
-                dimension,
-                input.listIds(build.rowCount(), recorded.request.filter()),
-                recorded.request);
+                input.getValues(), dimension, input.listIds(files, recorded.request.filter()), recorded.request);
         List<ReferenceScan.Hit> actual = ReferenceScan.toHits(recorded.answer);
         trace.require(
                 expected.equals(actual),
@@ -257,7 +277,7 @@ public final class DatasetHistory {
         if (recorded.request.filter() != null && !expected.isEmpty()) {
             trace.incrementCounter("filtered answers checked");
         }
-        List<String> expectedLabels = input.listLabels(build.rowCount(), recorded.answer.ids());
+        List<String> expectedLabels = input.listLabels(files, recorded.answer.ids());
         trace.require(
                 Objects.equals(expectedLabels, recorded.answer.labels()),
                 "labels",
@@ -269,14 +289,9 @@ public final class DatasetHistory {
     }
 
     private void checkCandidates(RecordedCandidates recorded, @Nullable BuildStatus build) {
-        if (build == null) {
-            trace.reportViolation(
-                    "answer-version", recorded.source + " named the unknown version " + recorded.reply.version());
-            return;
-        }
-        checkAnswerRevision(recorded.source, recorded.reply, input.findRevision(build.rowCount()));
-        String expected =
-                ApiJson.MAPPER.writeValueAsString(ReferenceVotes.rankLabels(input, build.rowCount(), recorded.request));
+        List<ImportedFile> files =
+                listSearchedFiles(recorded.source, recorded.reply, recorded.request.includeUnindexed(), build);
+        String expected = ApiJson.MAPPER.writeValueAsString(ReferenceVotes.rankLabels(input, files, recorded.request));
         String actual = ApiJson.MAPPER.writeValueAsString(recorded.reply.candidates());
         trace.require(
                 expected.equals(actual),

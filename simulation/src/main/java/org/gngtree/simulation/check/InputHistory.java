@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -138,28 +139,33 @@ public final class InputHistory {
                         + rowCounts);
     }
 
-    /** Returns the ascending ids of the snapshot with {@code rowCount} rows. */
-    long[] listIds(long rowCount) {
-        return findSnapshot(rowCount).stream()
+    /** Returns the files of the snapshot with {@code rowCount} rows. */
+    List<ImportedFile> listFiles(long rowCount) {
+        return snapshots.get(rowCounts.indexOf(rowCount));
+    }
+
+    /** Returns the files of a version with {@code rowCount} rows, and the later ones that the dataset has at {@code revision}. */
+    List<ImportedFile> listFilesWithUnindexed(long rowCount, long revision) {
+        long offset = revisionOffsetsByRange.getOrDefault(revision / ReplicatedLog.TERMS_PER_EPOCH, 0L);
+        return Stream.concat(listFiles(rowCount).stream(), snapshots.get(Math.toIntExact(revision - offset)).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the ascending ids of the rows of {@code files} that pass {@code filter}. */
+    long[] listIds(List<ImportedFile> files, @Nullable Filter filter) {
+        long[] ids = files.stream()
                 .flatMapToLong(file -> LongStream.range(file.firstId(), file.firstId() + file.rowCount()))
                 .toArray();
+        return attributes.selectIds(ids, filter);
     }
 
-    /** Returns those of {@link #listIds(long)} that pass {@code filter}. */
-    long[] listIds(long rowCount, @Nullable Filter filter) {
-        return attributes.selectIds(listIds(rowCount), filter);
-    }
-
-    /** Returns the labels that an answer with {@code ids} must have in the snapshot with {@code rowCount} rows. */
+    /** Returns the labels that an answer with {@code ids} from the rows of {@code files} must have. */
     @Nullable
-    List<String> listLabels(long rowCount, long[] ids) {
-        return findSnapshot(rowCount).stream().anyMatch(ImportedFile::labelled)
+    List<String> listLabels(List<ImportedFile> files, long[] ids) {
+        return files.stream().anyMatch(ImportedFile::labelled)
                 ? Arrays.stream(ids).mapToObj(id -> labels.get((int) id)).toList()
                 : null;
-    }
-
-    private List<ImportedFile> findSnapshot(long rowCount) {
-        return snapshots.get(rowCounts.indexOf(rowCount));
     }
 
     private void addSnapshot(List<ImportedFile> files) {

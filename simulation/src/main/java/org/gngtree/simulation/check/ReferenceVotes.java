@@ -10,17 +10,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.gngtree.api.Candidate;
 import org.gngtree.api.CandidatesRequest;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryRequest;
 
 /** The candidates for a request that groups by label, by the definition of the API and without any code of the system. */
 final class ReferenceVotes {
     private ReferenceVotes() {}
 
-    /** Returns the candidates, with their matches, among the rows of the version that has {@code rowCount} rows. */
-    static List<Candidate> rankLabels(InputHistory input, long rowCount, CandidatesRequest request) {
+    /** Returns the candidates, with their matches, among the rows of {@code files}. */
+    static List<Candidate> rankLabels(InputHistory input, List<ImportedFile> files, CandidatesRequest request) {
         float[][] vectors = Objects.requireNonNull(request.vectors());
         double maxDistance = Objects.requireNonNullElse(request.maxDistance(), Double.POSITIVE_INFINITY);
-        long[] rowIds = input.listIds(rowCount, request.filter());
+        long[] rowIds = input.listIds(files, request.filter());
         SortedMap<String, List<long[]>> matchesByLabel = new TreeMap<>((first, second) ->
                 Arrays.compare(first.codePoints().toArray(), second.codePoints().toArray()));
         for (int index = 0; index < vectors.length; index++) {
@@ -29,7 +30,7 @@ final class ReferenceVotes {
                     .filter(hit -> hit.squaredDistance() <= maxDistance * maxDistance)
                     .mapToLong(ReferenceScan.Hit::id)
                     .toArray();
-            List<String> labels = Objects.requireNonNullElse(input.listLabels(rowCount, ids), List.of());
+            List<String> labels = Objects.requireNonNullElse(input.listLabels(files, ids), List.of());
             for (int rank = 0; rank < labels.size(); rank++) {
                 matchesByLabel
                         .computeIfAbsent(labels.get(rank), _ -> new ArrayList<>())

@@ -12,7 +12,7 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.runtime.SimulationRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The concurrent clients of one dataset: an importer, a builder, an observer, an administrator and two readers. */
+/** The concurrent clients of one dataset: an importer, a builder, an observer, an administrator and readers. */
 public final class DatasetWorkload {
     private final Client client;
     private final SimulationRandom random;
@@ -80,6 +80,7 @@ public final class DatasetWorkload {
                         repeatOperation(isActive, 0.05, 3, this::observeBuilds),
                         repeatOperation(isActive, 2, 40, datasetClient::runRandomOperation),
                         repeatOperation(isActive, 0.5, 10, queries::sendRandomCandidatesRequest),
+                        repeatOperation(isActive, 0.5, 8, queries::sendRandomUnindexedRequest),
                         repeatOperation(isActive, 0.05, 4, queries::sendRandomQuery),
                         repeatOperation(isActive, 0.05, 4, queries::sendRandomQuery))
                 .forEach(CompletableFuture::join);

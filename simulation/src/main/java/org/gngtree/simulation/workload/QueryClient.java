@@ -81,6 +81,19 @@ public final class QueryClient {
         sendQuery(client.drawNode(), request, random.drawChance(0.03), 0);
     }
 
+    /** Sends a random query or candidates request that includes the unindexed rows. */
+    void sendRandomUnindexedRequest() {
+        if (random.drawChance(0.2)) {
+            sendCandidatesRequest(true);
+        } else {
+            sendQuery(
+                    client.drawNode(),
+                    drawQuery().withFilter(drawFilter()).withIncludeUnindexed(true),
+                    random.drawChance(0.05),
+                    0);
+        }
+    }
+
     /**
      * Makes one attempt on {@code node}, and returns the error if there is no answer.
      *
@@ -90,6 +103,7 @@ public final class QueryClient {
     public Optional<ApiException> sendQuery(
             SimulatedNode node, QueryRequest request, boolean scan, long expectedMinVersion) {
         String name = dataset.getName();
+        boolean includesUnindexed = Boolean.TRUE.equals(request.includeUnindexed());
         long acknowledgedVersion = dataset.getAcknowledgedVersion();
         long minVersion = LongStream.of(
                         expectedMinVersion,
@@ -97,9 +111,14 @@ public final class QueryClient {
                         Math.min(acknowledgedVersion, getLastVersionNumber(node.getCatalogAtStart())))
                 .max()
                 .orElseThrow();
-        long minRevision = Math.max(
-                Objects.requireNonNullElse(request.minRevision(), 0L),
-                Math.min(dataset.getAnsweredRevision(), node.getCatalogAtStart().getDatasetRevision(name)));
+        long minRevision = LongStream.of(
+                        Objects.requireNonNullElse(request.minRevision(), 0L),
+                        includesUnindexed ? dataset.getAcknowledgedRevision() : 0,
+                        Math.min(
+                                dataset.getAnsweredRevision(),
+                                node.getCatalogAtStart().getDatasetRevision(name)))
+                .max()
+                .orElseThrow();
         String source = request.type() + (scan ? " scan on " : " query on ") + node.getName() + " at "
                 + cluster.getLoop().getNowNanos() / 1e9 + " s";
         try {
@@ -109,13 +128,17 @@ public final class QueryClient {
             dataset.checkAnswerRevision(source, answer, minRevision);
             return Optional.empty();
         } catch (ApiException error) {
-            checkError(source, error, acknowledgedVersion == 0 || isRetired(request.version()));
+            checkError(source, error, (acknowledgedVersion == 0 && !includesUnindexed) || isRetired(request.version()));
             return Optional.of(error);
         }
     }
 
     /** Asks a random node for the labels that are near some vectors, which can take several batches. */
     void sendRandomCandidatesRequest() {
+        sendCandidatesRequest(false);
+    }
+
+    private void sendCandidatesRequest(boolean includesUnindexed) {
         float[][] vectors = new float[random.drawChance(0.05) ? 300 : random.nextInt(1, 8)][];
         Arrays.setAll(vectors, _ -> drawProbe());
         CandidatesRequest request = CandidatesRequest.createBuilder(vectors, GroupBy.fromColumn("label"))
@@ -124,19 +147,22 @@ public final class QueryClient {
                 .setMaxDistance(random.nextBoolean() ? null : random.drawLogUniform(1, 4000) / 1000.0)
                 .setIncludeMatches(true)
                 .setFilter(drawFilter())
+                .setIncludeUnindexed(includesUnindexed)
                 .build();
         SimulatedNode node = client.drawNode();
         long acknowledgedVersion = dataset.getAcknowledgedVersion();
         long minVersion = Math.min(acknowledgedVersion, getLastVersionNumber(node.getCatalogAtStart()));
+        long minRevision = includesUnindexed ? dataset.getAcknowledgedRevision() : 0;
         String source =
                 "candidates on " + node.getName() + " at " + cluster.getLoop().getNowNanos() / 1e9 + " s";
         try {
             CandidateList reply = client.callNode(node, api -> api.findCandidates(dataset.getName(), request));
             dataset.recordCandidates(source, request, reply, minVersion);
+            dataset.checkAnswerRevision(source, reply, minRevision);
         } catch (ApiException error) {
             boolean isUnlabelled = String.valueOf(error.getMessage()).endsWith("the version has no labels");
             if (!isUnlabelled) {
-                checkError(source, error, acknowledgedVersion == 0);
+                checkError(source, error, acknowledgedVersion == 0 && !includesUnindexed);
             }
         }
     }

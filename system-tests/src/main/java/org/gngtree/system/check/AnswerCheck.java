@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.gngtree.api.Answer;
@@ -19,22 +18,28 @@ import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
 
 /**
- * Compares every answer with the full scan of the version that it names. Each segment of the dataset is regenerated
+ * Compares every answer with the full scan of the version that it names, and of the later rows if it includes them. Each segment of the dataset is regenerated
  * once, on all cores, and scanned for each distinct query; the scans of a version's segments are then merged.
  */
 final class AnswerCheck {
     private final Map<Long, BuildStatus> versions;
+    private final Map<Long, Long> rowCountsByRevision;
     private final DatasetTimeline timeline;
     private final Report report;
     private final Map<RowSegment, Map<String, ReferenceScan>> scansBySegment = new HashMap<>();
-    private final Map<Long, Map<String, List<Comparison>>> comparisonsByRowCount = new TreeMap<>();
+    private final Map<DatasetRows, Map<String, List<Comparison>>> comparisonsByRows = new LinkedHashMap<>();
 
-    /** The successful candidates requests, each with the row count of its version. */
-    private final Map<Operation, Long> candidateOperations = new LinkedHashMap<>();
+    /** The successful candidates requests, each with the rows that it covers. */
+    private final Map<Operation, DatasetRows> candidateOperations = new LinkedHashMap<>();
 
     private final Map<String, List<RealTimeOrder.Reading>> latestVersionsByEndpoint = new TreeMap<>();
 
-    AnswerCheck(Map<Long, BuildStatus> versions, DatasetTimeline timeline, Report report) {
+    AnswerCheck(
+            Map<Long, BuildStatus> versions,
+            Map<Long, Long> rowCountsByRevision,
+            DatasetTimeline timeline,
+            Report report) {
+        this.rowCountsByRevision = rowCountsByRevision;
         this.versions = versions;
         this.timeline = timeline;
         this.report = report;
@@ -49,7 +54,7 @@ final class AnswerCheck {
         }
         latestVersionsByEndpoint.forEach((endpoint, readings) ->
                 RealTimeOrder.checkMonotonic(readings, "the version of " + endpoint, Property.VERSION_ORDER, report));
-        comparisonsByRowCount.forEach(this::registerScans);
+        comparisonsByRows.forEach(this::registerScans);
         scansBySegment.forEach((segment, scans) -> {
             List<ReferenceScan> scanList = List.copyOf(scans.values());
             segment.streamBlocks(history.header().dimension(), ScanBlock.ROW_COUNT)
@@ -57,23 +62,14 @@ final class AnswerCheck {
                     .map(ScanBlock::new)
                     .forEach(block -> scanList.forEach(scan -> scan.addRows(block)));
         });
-        comparisonsByRowCount.forEach((rowCount, comparisonsByQuery) -> timeline.findState(rowCount)
-                .ifPresent(rows -> comparisonsByQuery.entrySet().parallelStream()
-                        .forEach(entry -> compareAnswers(rows, entry.getValue()))));
-        candidateOperations.forEach((operation, rowCount) -> timeline.findState(rowCount)
-                .ifPresent(rows ->
-                        CandidateCheck.compareCandidates(operation, rows, query -> mergeScans(rows, query), report)));
+        comparisonsByRows.forEach((rows, comparisonsByQuery) -> comparisonsByQuery.entrySet().parallelStream()
+                .forEach(entry -> compareAnswers(rows, entry.getValue())));
+        candidateOperations.forEach((operation, rows) ->
+                CandidateCheck.compareCandidates(operation, rows, query -> mergeScans(rows, query), report));
     }
 
-    private void registerScans(long rowCount, Map<String, List<Comparison>> comparisonsByQuery) {
-        Optional<DatasetRows> rows = timeline.findState(rowCount);
-        if (rows.isEmpty()) {
-            report.addViolation(
-                    Property.ATOMIC_VERSIONS,
-                    "answers come from a version with row_count %d, which the dataset never had".formatted(rowCount));
-            return;
-        }
-        for (RowSegment segment : rows.get().segments()) {
+    private void registerScans(DatasetRows rows, Map<String, List<Comparison>> comparisonsByQuery) {
+        for (RowSegment segment : rows.segments()) {
             Map<String, ReferenceScan> scans = scansBySegment.computeIfAbsent(segment, _ -> new HashMap<>());
             comparisonsByQuery.forEach((queryKey, comparisons) -> scans.computeIfAbsent(
                     queryKey,
@@ -130,13 +126,43 @@ final class AnswerCheck {
                     "uncommitted version %d answered %s".formatted(answer.version(), operation.describeExchange()));
             return;
         }
-        if (operation.hasType(OperationType.CANDIDATES)) {
-            candidateOperations.put(operation, build.rowCount());
+        DatasetRows rows = timeline.findState(build.rowCount()).orElse(null);
+        if (rows == null) {
+            report.addViolation(
+                    Property.ATOMIC_VERSIONS,
+                    "answers come from a version with row_count %d, which the dataset never had"
+                            .formatted(build.rowCount()));
+            return;
         }
-        comparisonsByRowCount
-                .computeIfAbsent(build.rowCount(), _ -> new HashMap<>())
+        if (Boolean.TRUE.equals(query.includeUnindexed())) {
+            rows = addUnindexedRows(rows, operation, answer);
+        }
+        if (operation.hasType(OperationType.CANDIDATES)) {
+            candidateOperations.put(operation, rows);
+        }
+        comparisonsByRows
+                .computeIfAbsent(rows, _ -> new HashMap<>())
                 .computeIfAbsent(createKey(query), _ -> new ArrayList<>())
                 .add(new Comparison(operation, query, answer));
+    }
+
+    /** The answer's revision must have every change that was acknowledged before the request. No reply may have named the last revision. */
+    private DatasetRows addUnindexedRows(DatasetRows indexed, Operation operation, Answer answer) {
+        List<DatasetRows> visibleStates = timeline.listVisibleStates(operation.invokedMicros(), operation);
+        long rowCount = rowCountsByRevision.getOrDefault(
+                answer.revision(), visibleStates.getLast().getRowCount());
+        DatasetRows current = timeline.findState(rowCount).orElse(indexed);
+        if (!visibleStates.contains(current)) {
+            report.addViolation(
+                    Property.UNINDEXED_ROWS,
+                    "revision %d lacks an acknowledged change %s"
+                            .formatted(answer.revision(), operation.describeExchange()));
+        }
+        DatasetRows rows = indexed.addLaterRows(current);
+        if (rows.getRowCount() > indexed.getRowCount()) {
+            report.countCase(Property.UNINDEXED_ROWS);
+        }
+        return rows;
     }
 
     /** Checks the answers to one query from the versions that consist of {@code rows}. */
@@ -179,8 +205,10 @@ final class AnswerCheck {
     }
 
     private static String createKey(QueryRequest query) {
-        return Operation.MAPPER.writeValueAsString(
-                query.withVersion(null).withMinVersion(null).withMinRevision(null));
+        return Operation.MAPPER.writeValueAsString(query.withVersion(null)
+                .withMinVersion(null)
+                .withMinRevision(null)
+                .withIncludeUnindexed(null));
     }
 
     private void compareLabels(DatasetRows rows, Comparison comparison) {

@@ -7,7 +7,7 @@ import org.gngtree.system.history.History;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
 
-/** Checks that queries succeed inside the given windows. A query for a retired version is exempt. */
+/** Checks that queries succeed inside the given windows. A query for a retired version is exempt, and one with unindexed rows that finds no leader. */
 final class AvailabilityCheck {
     private AvailabilityCheck() {}
 
@@ -16,6 +16,7 @@ final class AvailabilityCheck {
         for (Call call : history.findCalls(OperationType.QUERY, OperationType.QUERY_BATCH)) {
             List<Operation> attempts = call.attempts().stream()
                     .filter(window::containsOperation)
+                    .filter(attempt -> !String.valueOf(attempt.reply()).contains("include_unindexed needs the leader"))
                     .filter(attempt -> attempt.hasSucceeded() || !errors.concernsRetiredVersion(attempt))
                     .toList();
             if (attempts.stream().anyMatch(Operation::hasSucceeded)) {

@@ -21,6 +21,15 @@ public record DatasetRows(int dimension, List<RowSegment> segments) implements R
                 segments.stream().filter(segment -> segment.fileId() != fileId).toList());
     }
 
+    /** Returns these rows, and those that only the later state {@code current} has. */
+    DatasetRows addLaterRows(DatasetRows current) {
+        return new DatasetRows(
+                dimension,
+                Stream.concat(segments.stream(), current.segments.stream())
+                        .distinct()
+                        .toList());
+    }
+
     Optional<RowSegment> findSegment(long rowId) {
         return segments.stream().filter(segment -> segment.containsRow(rowId)).findFirst();
     }

@@ -72,8 +72,10 @@ public final class HistoryChecker {
         new DeletionCheck(history, report).checkDeletions(oracle);
 
         checkFiles(options.listings(), committedBuilds.keySet(), report);
-        new RevisionCheck(history, report).checkRevisions(versions.getVersions());
-        new AnswerCheck(versions.getVersions(), timeline, report).checkAnswers(history);
+        RevisionCheck revisions = new RevisionCheck(history, report);
+        revisions.checkRevisions(versions.getVersions());
+        new AnswerCheck(versions.getVersions(), revisions.getRowCountsByRevision(), timeline, report)
+                .checkAnswers(history);
         for (BuildStatus build : committedBuilds.values()) {
             if (!earlierBuilds.containsBuild(build.id())) {
                 checkDigest(build, timeline, isRebuild ? earlierBuilds::findDigest : oracle, report);

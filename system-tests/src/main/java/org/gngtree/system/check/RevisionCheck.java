@@ -49,6 +49,11 @@ final class RevisionCheck {
                 RealTimeOrder.checkMonotonic(readings, "the revision of " + endpoint, Property.REVISION_ORDER, report));
     }
 
+    /** Returns the row count of each revision that a reply or a build has named. */
+    Map<Long, Long> getRowCountsByRevision() {
+        return rowCountsByRevision;
+    }
+
     private void checkDatasetReplies() {
         List<RealTimeOrder.Reading> readings = new ArrayList<>();
         for (Operation operation : history.operations()) {

@@ -139,6 +139,7 @@ public record Operation(
             return Stream.of(Objects.requireNonNull(candidates.vectors()))
                     .map(vector -> QueryRequest.createKnn(vector, Objects.requireNonNull(candidates.k()))
                             .withFilter(candidates.filter())
+                            .withIncludeUnindexed(candidates.includeUnindexed())
                             .withVersion(candidates.version())
                             .withMinVersion(candidates.minVersion())
                             .withMinRevision(candidates.minRevision()))
@@ -147,10 +148,16 @@ public record Operation(
         QueryBatchRequest batch = parseBody(QueryBatchRequest.class);
         return Objects.requireNonNull(batch.queries()).stream()
                 .map(query -> query.withFilter(batch.filter())
+                        .withIncludeUnindexed(batch.includeUnindexed())
                         .withVersion(batch.version())
                         .withMinVersion(batch.minVersion())
                         .withMinRevision(batch.minRevision()))
                 .toList();
+    }
+
+    /** Returns whether this query, batch or candidates request includes the unindexed rows. */
+    public boolean includesUnindexed() {
+        return Boolean.TRUE.equals(parseQueries().getFirst().includeUnindexed());
     }
 
     /** Returns enough detail to find this operation in the history file. */

@@ -114,6 +114,18 @@ final class QueryClient {
         hasSeenLabels |= batch.hasSucceeded() && batch.parseAnswers().getFirst().labels() != null;
     }
 
+    /** Sends a batch that includes the unindexed rows. */
+    void runUnindexedBatch() throws InterruptedException {
+        List<QueryRequest> queries = Stream.generate(
+                        () -> pool.chooseQuery(random.nextInt(CANDIDATE_PROBE_COUNT), random))
+                .limit(FILTERED_BATCH_SIZE)
+                .toList();
+        sendWithFailover(session.requests()
+                .runBatch(QueryBatchRequest.create(queries)
+                        .withFilter(random.nextInt(4) == 0 ? FILTERS.getFirst() : null)
+                        .withIncludeUnindexed(true)));
+    }
+
     /** Reads all hits of a range query page by page, as the API's documentation describes. */
     void readPages() throws InterruptedException {
         QueryRequest query = pool.chooseQuery(pool.chooseProbe(random), random);

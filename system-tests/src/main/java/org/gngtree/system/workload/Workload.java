@@ -90,6 +90,8 @@ public final class Workload implements AutoCloseable {
         threads.startClient("row-reader", EXTENDED_READ_INTERVAL, new RowReader(session)::readRows);
         QueryClient filtering = new QueryClient("filters", session, pool, session.assignEndpoints(0, 1), 1);
         threads.startClient("filters", EXTENDED_READ_INTERVAL, filtering::runFilteredBatch);
+        QueryClient unindexed = new QueryClient("unindexed", session, pool, session.assignEndpoints(0, 1), 1);
+        threads.startClient("unindexed", EXTENDED_READ_INTERVAL, unindexed::runUnindexedBatch);
         QueryClient identifier = new QueryClient("candidates", session, pool, session.assignEndpoints(0, 1), 1);
         threads.startClient("candidates", EXTENDED_READ_INTERVAL, identifier::findCandidates);
         for (int index = 0; index < EXTENDED_QUERY_CLIENT_COUNT; index++) {

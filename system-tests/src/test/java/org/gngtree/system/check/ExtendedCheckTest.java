@@ -51,10 +51,22 @@ class ExtendedCheckTest extends FalsificationTest {
 
     @Test
     void findsAnswerForTheAdjacentKey() throws IOException {
-        ((ObjectNode) findOperations(OperationType.QUERY).getLast().request().body())
+        ((ObjectNode) findOperations(OperationType.QUERY)
+                        .reversed()
+                        .get(1)
+                        .request()
+                        .body())
                 .withObject("/filter/key")
                 .put("eq", RowBatch.MIN_KEY);
         assertViolated(Property.EXACT_FILTERS, Property.EXACT_KNN);
+    }
+
+    @Test
+    void findsUnindexedAnswerWithoutTheLastImport() throws IOException {
+        ObjectNode reply =
+                (ObjectNode) findOperations(OperationType.QUERY).getLast().reply();
+        reply.put("revision", reply.get("revision").asLong() - 1);
+        assertViolated(Property.UNINDEXED_ROWS, Property.EXACT_KNN);
     }
 
     @Test

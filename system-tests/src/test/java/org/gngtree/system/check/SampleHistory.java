@@ -124,6 +124,7 @@ final class SampleHistory {
         }
         addFilteredQueries();
         addSchedule();
+        addUnindexedQuery();
         addAudit();
     }
 
@@ -140,6 +141,26 @@ final class SampleHistory {
                     createAnswer(
                             new Query.Knn(row, 10), versions.getLast(), id -> id >= 500 && id % 5 == 1 && id % 7 != 0));
         }
+    }
+
+    /** Appends rows, and finds the first of them. */
+    private void addUnindexedQuery() throws IOException {
+        RowBatch rows = new RowBatch(1, 750, 20);
+        addAppend(requests.commitImport(9, 1, rows));
+        QueryRequest request = QueryRequest.createKnn(rows.getSlice(0, 1).generateValues(DIMENSION), 1)
+                .withIncludeUnindexed(true);
+        Answer answer = new Answer(
+                versions.getLast().version(),
+                new long[] {750},
+                new double[1],
+                List.of(""),
+                null,
+                0,
+                null,
+                1L,
+                revision,
+                null);
+        addCall("unindexed", requests.runQuery(request), 1, answer);
     }
 
     /** Adds a request that has {@code row} twice, so each labelled row of its {@code nearest} has two votes. */

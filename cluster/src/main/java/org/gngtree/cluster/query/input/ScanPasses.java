@@ -154,7 +154,7 @@ final class ScanPasses {
         accumulator.addHits(hits);
         if (!(queries.get(index) instanceof Query.Knn) && accumulator.getHitCount() > hitShare) {
             throw queries.size() == 1
-                    ? QueryParser.createHitCountError(1, snapshot.version().number())
+                    ? QueryParser.createHitCountError(1, snapshot.findPagingVersion())
                     : new ApiException(
                             ErrorCode.TOO_MANY_HITS,
                             "queries[" + index + "] has more than its share of " + hitShare

@@ -21,6 +21,7 @@ import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchResult;
 import org.gngtree.core.search.ShardRouter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches one version for the queries of one request. Each step is one call per worker for all queries.
@@ -41,7 +42,7 @@ final class DistributedSearch {
     private final Scheduler scheduler;
     private final Deadline deadline;
     private final ShardQueryDispatcher dispatcher;
-    private final long version;
+    private final @Nullable Long version;
 
     /** Runs the steps that use the interactive connections, once they are admitted. */
     private final Consumer<Runnable> admitter;
@@ -56,7 +57,7 @@ final class DistributedSearch {
             Scheduler scheduler,
             Deadline deadline,
             ShardQueryDispatcher dispatcher,
-            long version,
+            @Nullable Long version,
             Consumer<Runnable> admitter,
             RequestMemory memory) {
         this.deadline = deadline;

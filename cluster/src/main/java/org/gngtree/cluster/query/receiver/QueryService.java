@@ -40,6 +40,8 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.cluster.tail.TailPlanner;
+import org.gngtree.cluster.tail.TailSearch;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -65,6 +67,7 @@ public final class QueryService {
     private final ColumnLookup columns;
     private final SearchRoutes routes;
     private final ConnectionWarmer connectionWarmer;
+    private final TailPlanner tailPlanner;
     private final QueryAdmission admission;
 
     /** Separate, so that a backlog of batches refuses no single query. */
@@ -81,6 +84,7 @@ public final class QueryService {
         this.columns = new ColumnLookup(node, WorkerLatencies.BASE_HEDGE);
         this.routes = new SearchRoutes(node, inputRows);
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
+        this.tailPlanner = new TailPlanner(node, routes.getWorkerLatencies());
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
         IntSupplier nodeCounter = () -> node.getCatalog().members().size();
@@ -173,55 +177,65 @@ public final class QueryService {
         try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())
                 .cancelOnDisconnect(RequestContext.getCurrent())) {
             List<Query> queries = QueryParser.parseQueries(requests);
-            SnapshotSearch search = openSearch(dataset, first, queries, "queries", deadline);
+            SnapshotSearch search =
+                    openSearch(takeSnapshot(dataset, first, deadline), first, queries, "queries", deadline);
             Snapshot snapshot = search.getSnapshot();
             List<AttributeDefinition> attributes = resolveAttributes(snapshot.catalog(), dataset, first);
-            List<QueryProgress> results =
+            SnapshotSearch.Results results =
                     search.searchQueries(queries, Objects.requireNonNullElse(first.plan(), QueryPlan.DEFAULT), memory);
             IntFunction<@Nullable Explanation> explainer =
                     index -> Objects.requireNonNullElse(requests.get(index).explain(), false)
-                            ? results.get(index).createExplanation(search.getRowCount())
+                            ? results.explainer().apply(index)
                             : null;
-            List<Hits> hits = new ArrayList<>();
-            results.forEach(result -> hits.add(result.getHits()));
-            return createAnswers(snapshot, attributes, hits, explainer, deadline, memory, startNanoTime);
+            return createAnswers(snapshot, attributes, results.hits(), explainer, deadline, memory, startNanoTime);
         }
     }
 
+    /** Returns the snapshot that {@code scope} names. */
+    public Snapshot takeSnapshot(String dataset, QueryRequest scope, Deadline deadline) {
+        return findLocalSnapshot(dataset, scope)
+                .orElseGet(() -> deadline.runWithDeadline(() -> takeSnapshot(dataset, scope)));
+    }
+
     /**
-     * Selects the snapshot that {@code scope} names, and loads its manifest, which is counted until {@code deadline} is closed.
+     * Loads the manifest of {@code snapshot}, which is counted until {@code deadline} is closed. {@code scope} gives the filter.
      *
      * @param fieldName the request's name for {@code queries}, whose dimensions are checked
      */
     public SnapshotSearch openSearch(
-            String dataset, QueryRequest scope, List<Query> queries, String fieldName, Deadline deadline) {
+            Snapshot snapshot, QueryRequest scope, List<Query> queries, String fieldName, Deadline deadline) {
         connectionWarmer.recordUse();
-        Snapshot snapshot = findLocalSnapshot(dataset, scope)
-                .orElseGet(() -> deadline.runWithDeadline(() -> takeSnapshot(dataset, scope)));
+        String dataset = snapshot.dataset().name();
         checkDimensions(snapshot, dataset, queries, fieldName);
         RowFilter filter = parseFilter(snapshot, dataset, scope);
         if (!filter.isUnconditional()
-                && !snapshot.catalog()
-                        .requireBuild(snapshot.version().buildId())
-                        .resolveIndexFormat()
-                        .hasColumns()) {
+                && snapshot.findBuild()
+                        .filter(build -> !build.resolveIndexFormat().hasColumns())
+                        .isPresent()) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     "version " + snapshot.version().number() + " of dataset '" + dataset
                             + "' has the index format of releases before 0.5.0, which cannot be filtered; build a new version, or use a scan");
         }
+        TailSearch tail = tailPlanner.openSearch(snapshot, filter, deadline).orElse(null);
+        return new SnapshotSearch(
+                node.scheduler(),
+                snapshot,
+                snapshot.findBuild().isPresent() ? openVersion(snapshot, filter, deadline) : null,
+                tail,
+                deadline,
+                queries.size() > 1 ? batchAdmission : admission);
+    }
+
+    private SnapshotSearch.VersionIndex openVersion(Snapshot snapshot, RowFilter filter, Deadline deadline) {
         SnapshotKey snapshotKey = snapshot.createKey();
         BuildKey build = snapshotKey.build();
         ShardRouter router = manifests
                 .findRouter(build)
                 .orElseGet(() -> deadline.runWithDeadline(() -> manifests.getRouter(
                         snapshot.catalog(), build.id(), Deadline.MAX_TIMEOUT, deadline.getClosure())));
-        return new SnapshotSearch(
-                node.scheduler(),
-                snapshot,
+        return new SnapshotSearch.VersionIndex(
                 router,
-                deadline,
-                queries.size() > 1 ? batchAdmission : admission,
                 memory -> new ShardQueryDispatcher(
                         node,
                         routes,
@@ -265,8 +279,7 @@ public final class QueryService {
             Deadline deadline,
             RequestMemory memory,
             long startNanoTime) {
-        AnswerColumns fetched =
-                columns.fetchColumns(snapshot.catalog(), snapshot.version(), attributes, hits, deadline, memory);
+        AnswerColumns fetched = columns.fetchColumns(snapshot, attributes, hits, deadline, memory);
         long answerBytes = fetched.heldBytes();
         for (Hits answerHits : hits) {
             answerBytes += answerHits.ids().length * HitAccumulator.BYTES_PER_HIT;
@@ -293,14 +306,33 @@ public final class QueryService {
 
     /** Returns what {@link #takeSnapshot} would return if that needs no call to a coordinator. */
     private Optional<Snapshot> findLocalSnapshot(String dataset, QueryRequest request) {
-        return catalogReader.tryLookUp(
-                dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request));
+        return includesUnindexed(request)
+                ? Optional.empty()
+                : catalogReader.tryLookUp(
+                        dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request));
     }
 
     /** Returns the snapshot that {@code request} selects. */
     private Snapshot takeSnapshot(String dataset, QueryRequest request) {
+        if (includesUnindexed(request)) {
+            updateCatalog();
+        }
         return catalogReader.lookUp(
                 dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request));
+    }
+
+    /** Only the leader knows every acknowledged import. */
+    private void updateCatalog() {
+        try {
+            node.catalogClient().readLatest();
+        } catch (ApiException error) {
+            throw new ApiException(
+                    error.getCode(), "include_unindexed needs the leader's catalog: " + error.getMessage(), error);
+        }
+    }
+
+    private static boolean includesUnindexed(QueryRequest request) {
+        return Boolean.TRUE.equals(request.includeUnindexed());
     }
 
     private static void checkDimensions(Snapshot snapshot, String dataset, List<Query> queries, String fieldName) {
@@ -337,6 +369,8 @@ public final class QueryService {
                             + catalog.getDatasetRevision(dataset));
         }
         FilterParser.checkColumns(request.filter(), current.getSchema());
-        return Snapshot.fromCatalog(catalog, dataset, request.version());
+        return includesUnindexed(request)
+                ? Snapshot.fromCatalogWithUnindexed(catalog, dataset)
+                : Snapshot.fromCatalog(catalog, dataset, request.version());
     }
 }

@@ -20,7 +20,7 @@ import org.gngtree.core.search.SharedScan;
  * The tasks of one search request in groups that run one after another, and their estimated memory. All tasks of a wave
  * hold their working memory at the same time, so waves keep it bounded however many shard queries a request has.
  */
-record SearchWaves(int waveCount, int maxScanCount, ReplyAdmission.Cost cost) {
+public record SearchWaves(int waveCount, int maxScanCount, ReplyAdmission.Cost cost) {
     /** The lookup tables of a task. */
     private static final int BYTES_PER_DIMENSION = 64;
 
@@ -37,7 +37,7 @@ record SearchWaves(int waveCount, int maxScanCount, ReplyAdmission.Cost cost) {
     private static final int REPLY_COPY_COUNT = 3;
 
     /** Halves the waves until they fit {@code limits}, or have one task each. */
-    static SearchWaves planWaves(List<ShardQuery> tasks, Limits limits) {
+    public static SearchWaves planWaves(List<ShardQuery> tasks, Limits limits) {
         for (int waveCount = 1; ; waveCount = Math.min(tasks.size(), 2 * waveCount)) {
             List<List<ShardQuery>> waves = splitEvenly(tasks, waveCount);
             long waveBytes = 0;
@@ -112,5 +112,5 @@ record SearchWaves(int waveCount, int maxScanCount, ReplyAdmission.Cost cost) {
     }
 
     /** The limits of one request. A range query is cancelled once it has more than {@code hitLimit} hits, and {@code rowCounter} bounds the rows of a set of shards. */
-    record Limits(int hitLimit, int maxScanCount, long maxWaveBytes, ToLongFunction<BitSet> rowCounter) {}
+    public record Limits(int hitLimit, int maxScanCount, long maxWaveBytes, ToLongFunction<BitSet> rowCounter) {}
 }

@@ -1,0 +1,48 @@
+package org.gngtree.cluster.column;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.ColumnBuilder;
+import org.gngtree.core.data.RowBlock;
+
+/** Concatenates rows and their columns. A row has null in the columns that its source lacks. Not thread-safe. */
+public final class RowCollector {
+    private final RowBlock rows;
+    private final SortedMap<String, ColumnBuilder> builders = new TreeMap<>();
+
+    public RowCollector(int dimension, int capacity) {
+        rows = new RowBlock(dimension, capacity);
+    }
+
+    /** Appends the rows of {@code source} at the indexes {@code selected}, whose values are at {@code valueIndexes} of {@code columns}. */
+    public void addRows(RowBlock source, int[] selected, Map<String, AttributeColumn> columns, int[] valueIndexes) {
+        columns.forEach((name, column) -> {
+            ColumnBuilder builder = builders.computeIfAbsent(name, _ -> new ColumnBuilder(column.type()));
+            addNulls(builder);
+            Arrays.stream(valueIndexes).forEach(row -> builder.addRow(column, row));
+        });
+        rows.addRows(source, selected, 0, selected.length);
+    }
+
+    public RowBlock getRows() {
+        return rows;
+    }
+
+    public SortedMap<String, AttributeColumn> buildColumns() {
+        SortedMap<String, AttributeColumn> columns = new TreeMap<>();
+        builders.forEach((name, builder) -> {
+            addNulls(builder);
+            columns.put(name, builder.buildColumn());
+        });
+        return columns;
+    }
+
+    private void addNulls(ColumnBuilder builder) {
+        while (builder.getRowCount() < rows.getRowCount()) {
+            builder.addNull();
+        }
+    }
+}
