@@ -53,6 +53,12 @@
       <artifactId>hardwood-core</artifactId>
       <version>1.0.1.Final</version>
     </dependency>
+    <!-- The metadata of the Parquet files that an export writes. -->
+    <dependency>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-format-structures</artifactId>
+      <version>1.17.1</version>
+    </dependency>
     <!-- The Parquet codecs that pyarrow, Spark and Polars use by default. -->
     <dependency>
       <groupId>org.xerial.snappy</groupId>

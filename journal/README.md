@@ -56,6 +56,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [dataset-revisions](dataset-revisions.md) | Snapshots, and a revision that no answer goes below |
 | | [deletion](deletion.md) | Edit files, masks, and when a deletion is complete |
 | | [erasure](erasure.md) | Compaction, proof that files are gone, and restored catalogs |
+| | [export](export.md) | The snapshot, the Parquet encoder, and a restore as an import |
 | | [named-tokens](named-tokens.md) | Tokens in the catalog, revoked like deleted rows |
 | | [read-lease](read-lease.md) | Bounding stale reads, also without a leader and while workers change |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |

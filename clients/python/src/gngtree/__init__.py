@@ -5,6 +5,7 @@ from ._client import Client
 from ._dataset import Dataset
 from ._deletions import Deletion, ErasureStatus
 from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, UnavailableError
+from ._exports import Export, S3Settings
 from ._orphans import OrphanedFile, OrphanList, Orphans
 from ._records import Build, DatasetStatus, ImportedFile, OpenImport, Version
 from ._results import Hits, Neighbors
@@ -21,6 +22,7 @@ __all__ = [
     "DatasetStatus",
     "Deletion",
     "ErasureStatus",
+    "Export",
     "GngTreeError",
     "Hits",
     "ImportedFile",
@@ -30,6 +32,7 @@ __all__ = [
     "OrphanList",
     "OrphanedFile",
     "Orphans",
+    "S3Settings",
     "Token",
     "Tokens",
     "UnavailableError",

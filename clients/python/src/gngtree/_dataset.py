@@ -2,6 +2,7 @@
 
 import json
 import operator
+import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -17,6 +18,7 @@ from ._candidates import CandidateList, create_vector_request, parse_candidates
 from ._columns import ColumnOptions, bind_queries, bind_rows
 from ._deletions import Deletion, ErasureStatus, delete_rows, fetch_erasure_status, recover_deletions
 from ._errors import NotFoundError
+from ._exports import Export, S3Settings, create_worker_request, download_export, upload_export
 from ._failover import FailoverCaller
 from ._filters import Filter, encode_filter
 from ._generations import KnownGenerations
@@ -173,6 +175,26 @@ class Dataset:
     def recover_deletions(self, *, apply: bool) -> Deletion:
         """Applies or discards the deletions that a restore has lost, after which the dataset answers again."""
         return recover_deletions(self._caller, self._path, apply)
+
+    def export_rows(
+        self, location: str | os.PathLike[str], *, on_workers: bool = False, s3: S3Settings | None = None
+    ) -> Export:
+        """Writes the ids, rows, labels and attributes to a new or empty directory, as Parquet files with a manifest.
+
+        With `on_workers`, the workers write to a directory that they share, or to an `s3://` URL.
+        """
+        if not on_workers:
+            return download_export(self._caller, self._path, os.fspath(location))
+        reply = self._caller.execute_request(create_worker_request(f"{self._path}/export", os.fspath(location), s3))
+        return Export(reply["revision"], reply["row_count"])
+
+    def restore_rows(
+        self, location: str | os.PathLike[str], *, on_workers: bool = False, s3: S3Settings | None = None
+    ) -> DatasetStatus:
+        """Creates this dataset from an export, with the same ids. The arguments are those of `export_rows`."""
+        if not on_workers:
+            return upload_export(self._caller, self._path, os.fspath(location), self._fetch_status)
+        return self._fetch_status(create_worker_request(f"{self._path}/restore", os.fspath(location), s3))
 
     def pin_version(self, version: int) -> DatasetStatus:
         """Exempts a retained version from the retention."""

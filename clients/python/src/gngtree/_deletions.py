@@ -30,6 +30,7 @@ class ErasureStatus:
     blocking_nodes: list[str]
     unreachable_nodes: list[str]
     blocking_orphans: list[int]
+    blocking_exports: list[int]
 
 
 def fetch_erasure_status(caller: FailoverCaller, dataset_path: str) -> ErasureStatus:

@@ -22,6 +22,7 @@ _PROBE_DELAY_SHARE = 0.25
 
 # Lets a healthy node answer a request whose deadline is near or past.
 _MIN_TIMEOUT_SECONDS = 2.0
+_LONG_TIMEOUT_SECONDS = 7 * 24 * 3600
 
 
 class NoReplyError(UnavailableError):
@@ -59,7 +60,8 @@ class HttpSender:
 
     def send_request(self, endpoint: str, request: Request, failover_timeout: float) -> JsonObject:
         """Returns the reply's JSON body, waiting for as long as the node answers probes within `failover_timeout`."""
-        timeout = min(self._request_timeout, max(request.deadline - time.monotonic(), _MIN_TIMEOUT_SECONDS))
+        max_timeout = _LONG_TIMEOUT_SECONDS if request.is_long_running else self._request_timeout
+        timeout = min(max_timeout, max(request.deadline - time.monotonic(), _MIN_TIMEOUT_SECONDS))
         cancellation = Cancellation()
         try:
             response = self._start_exchange(endpoint, request, timeout, cancellation)

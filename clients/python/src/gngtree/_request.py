@@ -22,6 +22,8 @@ class Request:
     binary_prefix: bytes | None = None
     """A successful reply that starts with these bytes is returned as `{"content": body}`."""
     is_query: bool = False
+    is_long_running: bool = False
+    """The duration grows with the dataset, so only the liveness probes limit an attempt."""
 
 
 def encode_json(fields: JsonObject) -> bytes:

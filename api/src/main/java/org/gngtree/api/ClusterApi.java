@@ -11,6 +11,7 @@ public interface ClusterApi
         extends ImportApi,
                 DatasetApi,
                 DeletionApi,
+                ExportApi,
                 BuildApi,
                 ScheduleApi,
                 QueryApi,

@@ -12,6 +12,7 @@ import java.util.List;
  * @param blockingNodes the nodes that have not deleted a replaced or retired file yet
  * @param unreachableNodes the nodes whose files are unknown
  * @param blockingOrphans the ids of the imports and builds whose orphaned files may have such a row
+ * @param blockingExports the open exports, during which no chunk can be replaced
  */
 public record ErasureStatus(
         String dataset,
@@ -22,4 +23,5 @@ public record ErasureStatus(
         long compactingRowCount,
         List<String> blockingNodes,
         List<String> unreachableNodes,
-        List<Long> blockingOrphans) {}
+        List<Long> blockingOrphans,
+        List<Long> blockingExports) {}

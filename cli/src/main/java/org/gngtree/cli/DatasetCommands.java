@@ -126,6 +126,46 @@ final class DatasetCommands {
         }
     }
 
+    @Command(
+            name = "export",
+            description = "Write the ids, rows, labels and attributes as Parquet files with a manifest.")
+    void exportDataset(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Option(
+                            names = "--output",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "A new or empty directory, or an s3:// prefix.")
+                    String location,
+            @Mixin ExportOptions options,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(
+                    options.usesWorkers
+                            ? client.writeExport(name, options.createLocation(location), null)
+                            : options.runTransfer(
+                                    client, console, "export", location, transfer -> transfer.exportDataset(name)));
+        }
+    }
+
+    @Command(name = "restore", description = "Create a dataset from an export, with the same ids.")
+    void restoreDataset(
+            @Parameters(paramLabel = "NAME", description = "The new dataset.") String name,
+            @Parameters(paramLabel = "DIR", description = "The directory or s3:// prefix of the export.")
+                    String location,
+            @Mixin ExportOptions options,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(
+                    options.usesWorkers
+                            ? client.loadExport(name, options.createLocation(location), null)
+                            : options.runTransfer(
+                                    client, console, "restore", location, transfer -> transfer.restoreDataset(name)));
+        }
+    }
+
     @Command(name = "pin", description = "Exempt a version from the retention.")
     void pinVersion(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,

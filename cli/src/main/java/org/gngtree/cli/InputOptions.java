@@ -1,7 +1,6 @@
 package org.gngtree.cli;
 
 import java.io.IOException;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,15 +13,13 @@ import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.InputLocations;
 import org.gngtree.formats.storage.S3Access;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say where vector files are stored and which of their columns to read. */
 final class InputOptions {
     static final String FILES_DESCRIPTION = "Vector files (.fbin, .fvecs, .bvecs, .u8bin, .i8bin, .npy, .npz, .hdf5,"
             + " .parquet, or .csv, .tsv and .jsonl with or without .gz), directories, globs or s3:// URLs. Ids continue in this order.";
-
-    private static final String ACCESS_KEY_VARIABLE = "GNGTREE_S3_ACCESS_KEY_ID";
-    private static final String SECRET_KEY_VARIABLE = "GNGTREE_S3_SECRET_ACCESS_KEY";
 
     @Option(
             names = "--vector-column",
@@ -114,20 +111,8 @@ final class InputOptions {
             description = "Include columns that hold only integers in the default vector.")
     boolean allowsIntegerColumns;
 
-    @Option(
-            names = "--s3-endpoint",
-            paramLabel = "URL",
-            description = "The server of s3:// locations. The credentials come from " + ACCESS_KEY_VARIABLE + " and "
-                    + SECRET_KEY_VARIABLE + ".")
-    @Nullable
-    URI s3Endpoint;
-
-    @Option(
-            names = "--s3-region",
-            paramLabel = "REGION",
-            description = "The region for --s3-endpoint, such as us-east-1.")
-    @Nullable
-    String s3Region;
+    @Mixin
+    S3Options s3 = new S3Options();
 
     ReadOptions getReadOptions() {
         return ReadOptions.DEFAULT.toBuilder()
@@ -149,16 +134,7 @@ final class InputOptions {
 
     @Nullable
     S3Access getS3Access() {
-        if (s3Endpoint == null) {
-            return null;
-        }
-        String accessKeyId = System.getenv(ACCESS_KEY_VARIABLE);
-        String secretAccessKey = System.getenv(SECRET_KEY_VARIABLE);
-        if (s3Region == null || accessKeyId == null || secretAccessKey == null) {
-            throw new IllegalArgumentException("--s3-endpoint requires --s3-region and the environment variables "
-                    + ACCESS_KEY_VARIABLE + " and " + SECRET_KEY_VARIABLE);
-        }
-        return new S3Access(s3Endpoint, s3Region, accessKeyId, secretAccessKey);
+        return s3.getS3Access();
     }
 
     List<InputFile> listFiles(List<String> locations, Console console) throws IOException {

@@ -419,8 +419,38 @@ class ImportIT {
         return new GngTreeClient(ClientOptions.create(List.of(endpoints.split(",", -1))));
     }
 
+    @Test
+    void exportsToS3AndRestoresOnEitherRoute() throws Exception {
+        assumeTrue(s3Server != null, "the SeaweedFS program 'weed' is not on PATH");
+        Path rows = generateFile(directory.resolve("exported.fbin"), 20_000);
+        s3Server.putObject("backups/readme", rows);
+        runApiCommand("dataset", "import", "exported", rows).assertSuccess();
+        String key = SeaweedServer.SECRET_ACCESS_KEY;
+
+        runS3Command(key, "export", "exported", "--output=s3://backups", "--on-workers")
+                .assertFailure("contains readme");
+        for (boolean writesOnWorkers : new boolean[] {false, true}) {
+            String name = "restored-" + writesOnWorkers;
+            runS3Command(
+                            key,
+                            "export",
+                            "exported",
+                            "--output=s3://backups/é " + name,
+                            "--on-workers=" + writesOnWorkers)
+                    .assertSuccess();
+            runS3Command(key, "restore", name, "s3://backups/é " + name, "--on-workers=" + !writesOnWorkers)
+                    .assertSuccess();
+            assertSameDigest(name, rows);
+        }
+    }
+
     private static CommandResult runS3Import(String secretAccessKey, Object... arguments) throws Exception {
-        Object[] command = {"dataset", "import", "--s3-endpoint", s3Server.getEndpoint(), "--s3-region", "us-east-1"};
+        return runS3Command(secretAccessKey, "import", arguments);
+    }
+
+    private static CommandResult runS3Command(String secretAccessKey, String name, Object... arguments)
+            throws Exception {
+        Object[] command = {"dataset", name, "--s3-endpoint", s3Server.getEndpoint(), "--s3-region", "us-east-1"};
         return launcher.withVariable("GNGTREE_S3_ACCESS_KEY_ID", SeaweedServer.ACCESS_KEY_ID)
                 .withVariable("GNGTREE_S3_SECRET_ACCESS_KEY", secretAccessKey)
                 .runCommand(joinArguments(command, arguments));

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -18,9 +19,11 @@ import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DigestRequest;
+import org.gngtree.api.ExportLocation;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
+import org.gngtree.api.PartDigests;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.TreeNodeStatus;
@@ -200,6 +203,29 @@ class MonitoringIT {
         api.callOperation("submitRevocation", "", 202, "a");
     }
 
+    private static void callExportOperations(OpenApiChecker api) throws Exception {
+        Path output = directory.resolve("export");
+        String location = ApiJson.MAPPER.writeValueAsString(new ExportLocation(output.toString(), null));
+        int partCount = api.callOperation("writeExport", location, 200, "tiny")
+                .get("part_count")
+                .asInt();
+        JsonNode exportId = api.callOperation("beginExport", "", 200, "tiny").get("id");
+        assertThat(api.callOperation("getExportPart", "", 200, "tiny", exportId, 0)
+                        .asString())
+                .startsWith("PAR1");
+        PartDigests digests = new PartDigests(Collections.nCopies(partCount, "0".repeat(64)));
+        String manifest = api.callOperation(
+                        "createExportManifest", ApiJson.MAPPER.writeValueAsString(digests), 200, "tiny", exportId)
+                .asString();
+        api.callOperation("endExport", "", 204, "tiny", exportId);
+        JsonNode restoreId =
+                api.callOperation("beginRestore", manifest, 200, "copy").get("id");
+        api.callOperation("uploadRestorePart", "PAR1", 400, "copy", restoreId, 0);
+        api.callOperation("abortImport", "", 204, restoreId);
+        api.callOperation("loadExport", location, 200, "copy");
+        api.callOperation("deleteDataset", "", 204, "copy");
+    }
+
     private static void callDeletionOperations(OpenApiChecker api) throws Exception {
         api.callOperation("pinVersion", "", 200, "tiny", 1);
         api.callOperation("unpinVersion", "", 200, "tiny", 1);
@@ -209,6 +235,7 @@ class MonitoringIT {
         api.callOperation("getDeletion", "", 200, "tiny", deletion.get("revision"));
         api.callOperation("getErasureStatus", "", 200, "tiny");
         api.callOperation("recoverDeletions", "", 200, "tiny", true);
+        callExportOperations(api);
     }
 
     @Test

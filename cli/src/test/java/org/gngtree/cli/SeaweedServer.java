@@ -34,7 +34,7 @@ final class SeaweedServer implements AutoCloseable {
     SeaweedServer(Path program, Path directory) throws IOException {
         Path identities =
                 Files.writeString(Files.createDirectories(directory).resolve("identities.json"), """
-                {"identities": [{"name": "test", "actions": ["Read", "List"],
+                {"identities": [{"name": "test", "actions": ["Read", "List", "Write"],
                   "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
                 """.formatted(
                                 ACCESS_KEY_ID, SECRET_ACCESS_KEY));

@@ -96,6 +96,10 @@ record ApiCall(
         return withBody(new Body("application/octet-stream", bytes.array(), bytes.capacity()));
     }
 
+    ApiCall withBytes(byte[] bytes) {
+        return withBody(new Body("application/octet-stream", bytes, bytes.length));
+    }
+
     ApiCall withBody(Body newBody) {
         return new ApiCall(method, path, newBody, idempotencyKey, requestId, longRunning);
     }

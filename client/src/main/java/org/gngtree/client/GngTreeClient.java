@@ -21,6 +21,7 @@ public final class GngTreeClient
                 ImportCalls,
                 DatasetCalls,
                 DeletionCalls,
+                ExportCalls,
                 BuildCalls,
                 ScheduleCalls,
                 VectorFileCalls,

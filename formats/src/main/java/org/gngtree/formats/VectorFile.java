@@ -136,7 +136,7 @@ public record VectorFile(InputFile input, ReadOptions options, long rowCount, Li
     private static void checkFinite(String location, RowBatch batch, long firstRow, int rowCount)
             throws InvalidVectorFileException {
         int dimension = batch.dimension();
-        if (areFinite(batch.values(), batch.offset(), batch.offset() + rowCount * dimension)) {
+        if (RowBatch.areFinite(batch.values(), batch.offset(), batch.offset() + rowCount * dimension)) {
             return;
         }
         for (int index = 0; index < rowCount * dimension; index++) {
@@ -149,15 +149,6 @@ public record VectorFile(InputFile input, ReadOptions options, long rowCount, Li
                                 + " (both count from 0); every value must be a finite float32");
             }
         }
-    }
-
-    /** The loop has no branch, so the JIT compiler vectorizes it. Only the largest exponent carries into the sign bit. */
-    private static boolean areFinite(float[] values, int start, int end) {
-        int bits = 0;
-        for (int index = start; index < end; index++) {
-            bits |= (Float.floatToRawIntBits(values[index]) & Integer.MAX_VALUE) + (1 << (Float.PRECISION - 1));
-        }
-        return bits >= 0;
     }
 
     /** Returns this file with its vector columns in the order in which they are written. */

@@ -6,6 +6,8 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,6 +39,7 @@ class DeletionFaultTest {
     private Client client;
     private SimulationRandom random;
     private final List<Runnable> answerChecks = new ArrayList<>();
+    private final Map<String, DeletionScenario.Export> copies = new TreeMap<>();
     private final List<String> persons = new ArrayList<>(
             IntStream.range(0, 40).mapToObj(index -> "p" + index).toList());
 
@@ -48,14 +51,26 @@ class DeletionFaultTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void noReadSeesARowAfterItsDeletionIsComplete(long seed) {
+        runScenario(seed, List.of());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void restoredExportHasTheRowsOfItsRevision(long seed) {
+        runScenario(seed, List.of(this::copyDataset));
+        assertThat(copies).isNotEmpty();
+    }
+
+    private void runScenario(long seed, List<Runnable> furtherOperations) {
         ClusterShape shape = new ScriptedCluster().cluster.getShape();
         scenario = new DeletionScenario(
                 new ScriptedCluster(new EventLoop(seed, null), NodeFactory.PRODUCTION, shape, DeletionModel.DIMENSION));
         client = scenario.client;
         random = scenario.cluster.getRandom();
         scenario.runWithVersion(() -> {
-            runClientsUnderFaults();
+            runClientsUnderFaults(furtherOperations);
             scenario.scripted.convergence.awaitNodes();
+            copies.forEach(this::checkAndDeleteCopy);
             scenario.buildVersion();
             scenario.buildVersion();
             scenario.awaitErasure();
@@ -69,7 +84,7 @@ class DeletionFaultTest {
         });
     }
 
-    private void runClientsUnderFaults() {
+    private void runClientsUnderFaults(List<Runnable> furtherOperations) {
         Faults faults = new Faults(scenario.cluster);
         FaultInjector injector =
                 new FaultInjector(scenario.cluster, faults, random.drawElements(List.of(FaultKind.values()), 8));
@@ -82,6 +97,7 @@ class DeletionFaultTest {
         tasks.add(repeatUntil(end, 2, () -> sendQuery(false)));
         tasks.add(repeatUntil(end, 2, () -> sendQuery(true)));
         tasks.add(repeatUntil(end, 2, this::readRow));
+        furtherOperations.forEach(operation -> tasks.add(repeatUntil(end, 60, operation)));
         end.join();
         injector.stopInjection();
         scenario.scripted.convergence.waitUntilResolved(
@@ -128,6 +144,25 @@ class DeletionFaultTest {
                 }))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    private void copyDataset() {
+        long minRevision = scenario.getStatus().revision();
+        DeletionScenario.Export export =
+                scenario.exportDataset(() -> client.sleepBetween(Duration.ofMillis(10), Duration.ofSeconds(3)));
+        assertThat(export.session().revision()).isGreaterThanOrEqualTo(minRevision);
+        if (copies.size() < 2) {
+            String name = "copy-" + copies.size();
+            scenario.restoreDataset(name, export);
+            copies.put(name, export);
+        }
+    }
+
+    /** A copy has rows that the original has deleted since, which the search for erased rows would find. */
+    private void checkAndDeleteCopy(String name, DeletionScenario.Export export) {
+        scenario.checkRestored(name, export);
+        client.runWithRetries("delete", api -> api.deleteDataset(name, name));
+        scenario.scripted.convergence.awaitStorage();
     }
 
     private void changeVersions() {

@@ -94,14 +94,16 @@ final class DeletionModel {
     }
 
     void checkAnswer(QueryRequest request, Answer answer, BuildStatus build) {
-        long[] expectedIds = ReferenceScan.scanRows(
-                        listValues(),
-                        DIMENSION,
-                        listSearchedIds(request, answer.version() == 0 ? 0 : build.revision(), answer.revision()),
-                        request)
-                .stream()
-                .mapToLong(ReferenceScan.Hit::id)
-                .toArray();
+        checkAnswer(request, answer, answer.version() == 0 ? 0 : build.revision(), answer.revision());
+    }
+
+    void checkAnswer(QueryRequest request, Answer answer, long buildRevision, long revision) {
+        long[] expectedIds =
+                ReferenceScan.scanRows(
+                                listValues(), DIMENSION, listSearchedIds(request, buildRevision, revision), request)
+                        .stream()
+                        .mapToLong(ReferenceScan.Hit::id)
+                        .toArray();
 
         assertThat(answer.ids())
                 .as("version %d at revision %d", answer.version(), answer.revision())
@@ -114,7 +116,11 @@ final class DeletionModel {
 
     /** Compares {@code build} with a single-process build of the remaining rows with their ids. */
     void checkDigest(BuildStatus build) {
-        long[] ids = listIds(build.revision(), build.revision());
+        checkDigest(build, build.revision());
+    }
+
+    void checkDigest(BuildStatus build, long revision) {
+        long[] ids = listIds(revision, revision);
         assertThat(build.rowCount()).isEqualTo(ids.length);
         if (ids.length > 0) {
             TreeParameters parameters = new TreeParameters(build.seed(), build.leafSize());

@@ -29,8 +29,10 @@ import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErasureStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExportSession;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.PartDigests;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -60,7 +62,7 @@ final class DeletionScenario {
     final ScriptedCluster scripted;
     final SimulatedCluster cluster;
     final Client client;
-    final DeletionModel model = new DeletionModel();
+    final DeletionModel model;
 
     /** The revision of the last change that has been committed, and of the last deletion that is complete. */
     long revision;
@@ -72,6 +74,11 @@ final class DeletionScenario {
     private long lastFileId;
 
     DeletionScenario(ScriptedCluster scripted) {
+        this(scripted, new DeletionModel());
+    }
+
+    DeletionScenario(ScriptedCluster scripted, DeletionModel model) {
+        this.model = model;
         this.scripted = scripted;
         cluster = scripted.cluster;
         client = scripted.client;
@@ -226,6 +233,51 @@ final class DeletionScenario {
         return build;
     }
 
+    /** Exports part by part. {@code pause} runs before each request. */
+    Export exportDataset(Runnable pause) {
+        String key = createKey();
+        ExportSession session = client.callWithRetries("export", api -> api.beginExport(DATASET, key));
+        List<byte[]> parts = IntStream.range(0, session.partNames().size())
+                .mapToObj(index -> {
+                    pause.run();
+                    return client.callWithRetries("download", api -> api.getExportPart(DATASET, session.id(), index));
+                })
+                .toList();
+        pause.run();
+        PartDigests digests = new PartDigests(
+                parts.stream().map(part -> PartDigests.computeDigest(part, 0)).toList());
+        byte[] manifest =
+                client.callWithRetries("manifest", api -> api.createExportManifest(DATASET, session.id(), digests));
+        client.runWithRetries("end", api -> api.endExport(DATASET, session.id()));
+        return new Export(session, parts, manifest);
+    }
+
+    DatasetStatus restoreDataset(String dataset, Export export) {
+        String key = createKey();
+        long id = client.callWithRetries("restore", api -> api.beginRestore(dataset, export.manifest, key))
+                .id();
+        IntStream.range(0, export.parts.size())
+                .forEach(index -> client.runWithRetries(
+                        "upload", api -> api.uploadRestorePart(dataset, id, index, export.parts.get(index))));
+        return client.callWithRetries("commit", api -> api.commitImport(id, export.parts.size()));
+    }
+
+    /** Compares the rows of a restored and built {@code dataset} with those of the model at the revision of {@code export}. */
+    void checkRestored(String dataset, Export export) {
+        long exportRevision = export.session.revision();
+        String key = createKey();
+        BuildStatus build = scripted.builds.awaitBuild(client.callWithRetries(
+                        "submit", api -> api.submitBuild(dataset, new BuildRequest(1L, 3, 16), key))
+                .id());
+        model.checkDigest(build, exportRevision);
+        QueryRequest request = ALL_ROWS.withMinVersion(build.version());
+        model.checkAnswer(
+                request,
+                client.callWithRetries("query", api -> api.runQuery(dataset, request)),
+                exportRevision,
+                exportRevision);
+    }
+
     /** Returns false if {@code version} is retired. */
     boolean tryRollBack(long version) {
         String key = createKey();
@@ -359,4 +411,6 @@ final class DeletionScenario {
         verifyVersions();
         checkReads(client.drawNode());
     }
+
+    record Export(ExportSession session, List<byte[]> parts, byte[] manifest) {}
 }

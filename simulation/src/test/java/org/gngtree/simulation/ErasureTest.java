@@ -40,7 +40,16 @@ class ErasureTest {
                     .containsExactly("1 true", "3 false");
             assertThat(scenario.getErasureStatus())
                     .isEqualTo(new ErasureStatus(
-                            DATASET, 2, rowCount, List.of(1L), List.of(), 0, List.of(), List.of(), List.of()));
+                            DATASET,
+                            2,
+                            rowCount,
+                            List.of(1L),
+                            List.of(),
+                            0,
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            List.of()));
             assertThat(scenario.findDeletedRows())
                     .anyMatch(name -> name.contains("-labels-"))
                     .anyMatch(name -> name.contains("-rows-"));

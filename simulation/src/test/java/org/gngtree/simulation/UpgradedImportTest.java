@@ -114,6 +114,7 @@ class UpgradedImportTest {
                                 null,
                                 null,
                                 null,
+                                null,
                                 null)));
     }
 

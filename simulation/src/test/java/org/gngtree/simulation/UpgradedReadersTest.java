@@ -70,7 +70,8 @@ class UpgradedReadersTest {
                         begin.dimension(),
                         begin.maxChunkRowCount(),
                         begin.files(),
-                        new Import.Options(1, true, RowSchema.NONE, null, /* workerReaderVersion= */ 1, null, null))
+                        new Import.Options(
+                                1, true, RowSchema.NONE, null, /* workerReaderVersion= */ 1, null, null, null))
                 : command;
     }
 }

@@ -222,8 +222,16 @@ public final class CatalogEditor {
         tokens = tokens.minus(name);
     }
 
+    /** Closing the import of an export releases its pin. */
     void putImport(Import changedImport) {
         imports = imports.plus(changedImport.id(), changedImport);
+        Dataset dataset = datasets.get(changedImport.dataset());
+        if (changedImport.state() != Import.State.OPEN
+                && dataset != null
+                && dataset.input().edits().exports().containsKey(changedImport.id())) {
+            putCompactedDataset(dataset.withInput(
+                    dataset.input().withEdits(dataset.input().edits().withExport(changedImport.id(), null))));
+        }
     }
 
     void removeImport(long id) {
@@ -287,14 +295,16 @@ public final class CatalogEditor {
         collectRemovedFiles(dataset.name());
     }
 
-    /** Drops the removed files of a dataset that neither a retained version nor an unfinished build reads. */
+    /** Drops the removed files of a dataset that no retained version, unfinished build or export reads. */
     void collectRemovedFiles(String datasetName) {
         Dataset dataset = Objects.requireNonNull(datasets.get(datasetName));
         if (dataset.input().files().stream().allMatch(file -> file.endBuildId() == null)) {
             return;
         }
         List<Long> pinningBuildIds = Stream.concat(
-                        dataset.versions().stream().map(Version::buildId),
+                        Stream.concat(
+                                dataset.versions().stream().map(Version::buildId),
+                                dataset.input().edits().exports().keySet().stream()),
                         builds.values().stream()
                                 .filter(build -> !build.state().isFinal()
                                         && build.specification().dataset().equals(datasetName))

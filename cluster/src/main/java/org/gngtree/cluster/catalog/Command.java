@@ -37,6 +37,8 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(ErasureCommands.ReleaseEdits.class),
     @JsonSubTypes.Type(ErasureCommands.ConfirmErasure.class),
     @JsonSubTypes.Type(DatasetCommands.SetPin.class),
+    @JsonSubTypes.Type(ExportCommands.BeginExport.class),
+    @JsonSubTypes.Type(ExportCommands.AddManifestEntries.class),
     @JsonSubTypes.Type(ScheduleCommands.SetSchedule.class),
     @JsonSubTypes.Type(ScheduleCommands.DeleteSchedule.class),
     @JsonSubTypes.Type(ScheduleCommands.AdvanceSchedule.class),

@@ -1,7 +1,9 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
@@ -13,17 +15,20 @@ import org.pcollections.TreePMap;
  *     repeated import restores the rows
  * @param compactionCount changes whenever chunks are replaced
  * @param recoveredOwnerId the operator has decided about the orphaned edit files up to this owner id
+ * @param exports the open exports, by the id of the import that stands for each
  */
 public record DatasetEdits(
         List<Edit> edits,
         long acknowledgedRevision,
         SortedMap<Long, EditedFile> editedFiles,
         long compactionCount,
-        long recoveredOwnerId) {
-    static final DatasetEdits NONE = new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0);
+        long recoveredOwnerId,
+        SortedMap<Long, ExportPin> exports) {
+    static final DatasetEdits NONE = new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty());
 
     public DatasetEdits {
         editedFiles = TreePMap.fromSortedMap(editedFiles);
+        exports = TreePMap.fromSortedMap(Objects.requireNonNullElse(exports, TreePMap.empty()));
     }
 
     /** Returns the revision of the last edit, or {@link SnapshotKey#NO_EDIT}. */
@@ -46,21 +51,45 @@ public record DatasetEdits(
     }
 
     DatasetEdits withEdits(List<Edit> newEdits) {
-        return new DatasetEdits(newEdits, acknowledgedRevision, editedFiles, compactionCount, recoveredOwnerId);
+        return new DatasetEdits(
+                newEdits, acknowledgedRevision, editedFiles, compactionCount, recoveredOwnerId, exports);
     }
 
     DatasetEdits withAcknowledgement(long revision) {
         return new DatasetEdits(
-                edits, Math.max(acknowledgedRevision, revision), editedFiles, compactionCount, recoveredOwnerId);
+                edits,
+                Math.max(acknowledgedRevision, revision),
+                editedFiles,
+                compactionCount,
+                recoveredOwnerId,
+                exports);
     }
 
     DatasetEdits countCompaction() {
-        return new DatasetEdits(edits, acknowledgedRevision, editedFiles, compactionCount + 1, recoveredOwnerId);
+        return new DatasetEdits(
+                edits, acknowledgedRevision, editedFiles, compactionCount + 1, recoveredOwnerId, exports);
     }
 
     DatasetEdits withRecovery(long ownerId) {
         return new DatasetEdits(
-                edits, acknowledgedRevision, editedFiles, compactionCount, Math.max(recoveredOwnerId, ownerId));
+                edits,
+                acknowledgedRevision,
+                editedFiles,
+                compactionCount,
+                Math.max(recoveredOwnerId, ownerId),
+                exports);
+    }
+
+    /** Adds the export {@code id}, or removes it if {@code pin} is null. */
+    DatasetEdits withExport(long id, @Nullable ExportPin pin) {
+        TreePMap<Long, ExportPin> pins = TreePMap.fromSortedMap(exports);
+        return new DatasetEdits(
+                edits,
+                acknowledgedRevision,
+                editedFiles,
+                compactionCount,
+                recoveredOwnerId,
+                pin == null ? pins.minus(id) : pins.plus(id, pin));
     }
 
     /** Records {@code file} unless it has earlier deletions. */
@@ -73,12 +102,13 @@ public record DatasetEdits(
         return file == null ? this : putFile(file.dropName());
     }
 
-    private DatasetEdits putFile(EditedFile file) {
+    DatasetEdits putFile(EditedFile file) {
         return new DatasetEdits(
                 edits,
                 acknowledgedRevision,
                 TreePMap.fromSortedMap(editedFiles).plus(file.identity().id(), file),
                 compactionCount,
-                recoveredOwnerId);
+                recoveredOwnerId,
+                exports);
     }
 }

@@ -36,7 +36,7 @@ public final class ErasureCommands {
 
     /**
      * Replaces chunks, returns their number, and closes the import that owns the new files. It skips a chunk that has changed since it was
-     * read, and all of them while a build is running. No version or build loses a row, because deleted rows never gain a reader.
+     * read, and all of them while a build or an export is running. No version or build loses a row, because deleted rows never gain a reader.
      *
      * @param recoversChunks whether the chunks are lost, and their successors stem from a compaction that a recovery has lost. The versions
      *     and builds that need an erased row then end, as they did in the lost history
@@ -50,8 +50,7 @@ public final class ErasureCommands {
             Dataset current = catalog.requireDataset(dataset);
             InputReaders readers = new InputReaders(catalog, current);
             Map<Chunk, Replacement> applicable = selectReplacements(catalog, current);
-            if (applicable.isEmpty()
-                    || (!recoversChunks && !readers.listRunningBuilds().isEmpty())) {
+            if (applicable.isEmpty() || (!recoversChunks && readers.forbidsReplacement())) {
                 editor.putImport(owner.closeAsAborted(null));
                 return 0;
             }
@@ -72,6 +71,11 @@ public final class ErasureCommands {
             }
             editor.putCompactedDataset(
                     current.withInput(input).withoutVersions(endBuilds(editor, current, incompleteBuilds)));
+            // The parts of an export no longer have the rows of its revision.
+            for (long exportId : input.edits().exports().keySet()) {
+                editor.putImport(catalog.requireImport(exportId)
+                        .closeAsAborted("some of its rows were erased before the recovery"));
+            }
             return applicable.size();
         }
 

@@ -87,9 +87,13 @@ public record Import(
     }
 
     Import withSchema(DatasetSchema schema) {
-        Options newOptions = new Options(
-                        options.expectedRowCount(), options.resumable(), schema, options.workerReaderVersion())
-                .withReplaceBy(options.replaceBy());
+        return withOptions(
+                new Options(options.expectedRowCount(), options.resumable(), schema, options.workerReaderVersion())
+                        .withReplaceBy(options.replaceBy())
+                        .withRestoration(options.restoration()));
+    }
+
+    Import withOptions(Options newOptions) {
         return new Import(
                 id, dataset, dimension, maxChunkRowCount, files, state, chunks, labels, newOptions, null, null, null);
     }
@@ -178,6 +182,7 @@ public record Import(
      * @param workerReaderVersion the version of the workers' file readers when the import was opened; null once it is
      *     closed, and up to catalog format 4
      * @param declaredSchema null once the import is closed, and up to catalog format 5
+     * @param restoration null unless the import is an open restore
      */
     @JsonIgnoreProperties("titleWords")
     public record Options(
@@ -187,20 +192,40 @@ public record Import(
             @Nullable Integer readerVersion,
             @Nullable Integer workerReaderVersion,
             @Nullable DatasetSchema declaredSchema,
-            @Nullable String replaceBy) {
-        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE, null, null, null, null);
+            @Nullable String replaceBy,
+            @Nullable Restoration restoration) {
+        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE, null, null, null, null, null);
 
         public Options(
                 long expectedRowCount,
                 boolean resumable,
                 DatasetSchema declaredSchema,
                 @Nullable Integer workerReaderVersion) {
-            this(expectedRowCount, resumable, RowSchema.NONE, null, workerReaderVersion, declaredSchema, null);
+            this(expectedRowCount, resumable, RowSchema.NONE, null, workerReaderVersion, declaredSchema, null, null);
         }
 
         public Options withReplaceBy(@Nullable String column) {
             return new Options(
-                    expectedRowCount, resumable, schema, readerVersion, workerReaderVersion, declaredSchema, column);
+                    expectedRowCount,
+                    resumable,
+                    schema,
+                    readerVersion,
+                    workerReaderVersion,
+                    declaredSchema,
+                    column,
+                    restoration);
+        }
+
+        public Options withRestoration(@Nullable Restoration newRestoration) {
+            return new Options(
+                    expectedRowCount,
+                    resumable,
+                    schema,
+                    readerVersion,
+                    workerReaderVersion,
+                    declaredSchema,
+                    replaceBy,
+                    newRestoration);
         }
     }
 

@@ -109,6 +109,8 @@ public final class ImportCommands {
                 Import opened = createImport(editor.allocateId());
                 if (isLegacy) {
                     LegacyImportRules.checkSchema(editor.getBase(), opened);
+                } else if (options.restoration() != null) {
+                    Restoration.checkAbsent(editor.getBase(), dataset);
                 } else {
                     opened.computeDatasetSchema(editor.getBase());
                 }
@@ -139,7 +141,11 @@ public final class ImportCommands {
         @Override
         public long applyTo(CatalogEditor editor) {
             Import openImport = editor.getBase().requireOpenImport(importId);
+            Restoration restoration = openImport.options().restoration();
             for (StoredChunk chunk : chunks) {
+                if (restoration != null) {
+                    restoration.checkChunk(importId, chunk);
+                }
                 Import.Part part = new Import.Part(
                         chunk.index(),
                         chunk.blob().name(),
@@ -239,6 +245,13 @@ public final class ImportCommands {
                         ErrorCode.CONFLICT,
                         "chunk_count is " + chunkCount + ", but import " + importId + " has " + chunks.size()
                                 + " chunks" + (chunks.isEmpty() ? "" : " with indexes up to " + chunks.lastKey()));
+            }
+            Restoration restoration = openImport.options().restoration();
+            if (restoration != null) {
+                checkReplicas(catalog, openImport);
+                restoration.createDataset(editor, openImport);
+                editor.putImport(openImport.closeAsCommitted(chunkCount, null));
+                return 0;
             }
             checkColumns(openImport);
             boolean isChecked = Boolean.TRUE.equals(checksChunks);

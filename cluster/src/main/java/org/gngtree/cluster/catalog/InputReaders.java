@@ -22,6 +22,12 @@ public final class InputReaders {
                 .toList();
     }
 
+    /** Returns whether a running build or an open export relies on the names of the chunks and on the records of the files. */
+    public boolean forbidsReplacement() {
+        return !listRunningBuilds().isEmpty()
+                || !dataset.input().edits().exports().isEmpty();
+    }
+
     /** Returns the builds that have cached the names of their chunks, so that none may be replaced. */
     public List<Build> listRunningBuilds() {
         return builds.stream()

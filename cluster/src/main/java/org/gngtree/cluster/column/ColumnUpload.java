@@ -13,8 +13,12 @@ import org.gngtree.core.data.ChunkIds;
 public record ColumnUpload(String name, int rowCount, boolean hasLabels, byte[] contents) {
     /** Encodes the {@code columns} of rows with consecutive ids. */
     public static ColumnUpload encodeFile(long importId, int chunkIndex, ColumnSet columns) {
+        return encodeFile(importId, chunkIndex, columns, ChunkIds.createConsecutive(columns.countRows()));
+    }
+
+    /** The name does not depend on {@code ids}, which the import must fix for each chunk index. */
+    public static ColumnUpload encodeFile(long importId, int chunkIndex, ColumnSet columns, ChunkIds ids) {
         String name = BlobNames.getLabelsName(importId, chunkIndex, columns.computeHash());
-        ChunkIds ids = ChunkIds.createConsecutive(columns.countRows());
         try {
             // A first pass finds the size, where a growing buffer would hold the file up to three times.
             long size = ColumnFile.writeColumns(OutputStream.nullOutputStream(), name, columns, ids);

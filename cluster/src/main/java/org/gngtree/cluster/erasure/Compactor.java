@@ -85,7 +85,7 @@ final class Compactor {
             return false;
         }
         InputReaders readers = new InputReaders(catalog, dataset);
-        return readers.listRunningBuilds().isEmpty()
+        return !readers.forbidsReplacement()
                 && replaceChunks(
                         dataset,
                         readers.listErasableChunks().stream()

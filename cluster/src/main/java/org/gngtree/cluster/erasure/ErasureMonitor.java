@@ -130,7 +130,10 @@ public final class ErasureMonitor {
                         .distinct()
                         .filter(isBlocking)
                         .sorted()
-                        .toList());
+                        .toList(),
+                pendingEdits.isEmpty()
+                        ? List.of()
+                        : List.copyOf(dataset.input().edits().exports().keySet()));
     }
 
     private static List<Edit> listPendingEdits(Dataset dataset) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.ingest;
 
 import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -12,10 +13,11 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.ChunkFile;
-import org.gngtree.core.shard.RowChecksum;
 
 /** Stores a new chunk on this worker and replicates it. */
 final class ChunkWriter {
@@ -42,16 +44,24 @@ final class ChunkWriter {
 
     /** Stores the chunk durably on this worker alone. */
     Blob writeLocalFile(Target target, Supplier<float[]> rows) {
+        return writeLocalFile(
+                target,
+                ChunkIds.createConsecutive(target.rowCount()),
+                dimension -> RowBlock.wrap(dimension, 0, rows.get()));
+    }
+
+    /** Like the above, for rows with {@code ids}. {@code rowFunction} returns them for the import's dimension. */
+    Blob writeLocalFile(Target target, ChunkIds ids, IntFunction<RowBlock> rowFunction) {
         Import openImport =
                 node.catalogClient().awaitRevision(target.revision()).requireOpenImport(target.importId());
         return Tasks.runWithPermit(memoryPermits, () -> {
             int dimension = openImport.dimension();
             try (TemporaryFile file = store.createTemporaryFile((long) target.rowCount() * dimension * Float.BYTES)) {
                 return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                    float[] values = rows.get();
-                    long contentHash = RowChecksum.sumRows(RowBlock.wrap(dimension, 0, values));
+                    RowBlock rows = rowFunction.apply(dimension);
+                    long contentHash = InputChecksum.sumContents(rows.getId(0), rows, _ -> true);
                     String name = BlobNames.getChunkName(target.importId(), target.chunkIndex(), contentHash);
-                    ChunkFile.write(output, name, dimension, values);
+                    ChunkFile.write(output, name, dimension, rows.getValues(), ids);
                     return name;
                 }));
             }

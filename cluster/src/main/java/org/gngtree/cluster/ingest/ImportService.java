@@ -200,14 +200,15 @@ public final class ImportService {
     }
 
     /** Opens an import, or returns the one that the key of {@code command} has opened for the same parameters. */
-    Import openImport(ClientRequest request, ImportCommands.BeginImport command) {
+    public Import openImport(ClientRequest request, ImportCommands.BeginImport command) {
         long importId = catalogClient.submitCommand(
                 ImportSupervisor.BEGIN, new ImportSupervisor.BeginRequest(request, command));
         return catalogClient.getCatalog().requireImport(importId);
     }
 
     /** Validates {@code request}. */
-    ImportCommands.BeginImport createCommand(String dataset, ImportRequest request, String key, String parameters) {
+    public ImportCommands.BeginImport createCommand(
+            String dataset, ImportRequest request, String key, String parameters) {
         Arguments.checkName("dataset", dataset);
         return new ImportCommands.BeginImport(
                 key,

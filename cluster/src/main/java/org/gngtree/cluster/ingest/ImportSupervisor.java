@@ -15,6 +15,7 @@ import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.Refusal;
@@ -44,8 +45,16 @@ public final class ImportSupervisor {
     public static final RpcMethod<LeaderRequest<Boolean>, OpenImport[]> LIST =
             LeaderRequest.defineMethod("leader.list-imports", RPC_TIMEOUT, Boolean.class, OpenImport[].class);
 
+    /** Restarts the timeout of an export, which stores no chunk. */
+    public static final RpcMethod<LeaderRequest<Long>, Boolean> KEEP_ALIVE =
+            LeaderRequest.defineMethod("leader.keep-import-alive", RPC_TIMEOUT, Long.class, Boolean.class);
+
     private static final String ABANDONMENT_REASON = "its client sent nothing for ";
     private static final Duration RESUMABLE_TIMEOUT = Duration.ofHours(6);
+
+    /** For an export or a restore. It covers a few parts on a slow link, and bounds how long an abandoned export delays an erasure. */
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(15);
+
     private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(30);
 
     /** How long the workers take to delete the chunks of an aborted import and report the space. */
@@ -90,7 +99,7 @@ public final class ImportSupervisor {
     public void abortStalledImports() {
         List<OpenImport> imports = describeImports();
         for (OpenImport candidate : imports) {
-            Duration timeout = candidate.resumable() ? RESUMABLE_TIMEOUT : ImportRequest.IDLE_TIMEOUT;
+            Duration timeout = selectTimeout(candidate);
             if (candidate.idleSeconds() >= timeout.toSeconds()) {
                 abortImport(candidate, ABANDONMENT_REASON + timeout.toMinutes() + " minutes");
             }
@@ -101,6 +110,16 @@ public final class ImportSupervisor {
             blocked.ifPresent(candidate -> abortImport(
                     candidate, "the workers ran out of disk space after " + candidate.storedRowCount() + " rows"));
         }
+    }
+
+    private Duration selectTimeout(OpenImport candidate) {
+        Catalog catalog = leadership.getCatalog();
+        Dataset dataset = catalog.datasets().get(candidate.dataset());
+        if (catalog.requireImport(candidate.id()).options().restoration() != null
+                || (dataset != null && dataset.input().edits().exports().containsKey(candidate.id()))) {
+            return TRANSFER_TIMEOUT;
+        }
+        return candidate.resumable() ? RESUMABLE_TIMEOUT : ImportRequest.IDLE_TIMEOUT;
     }
 
     /** Commits the command of {@code begin} if its import fits on the disks, and otherwise records the refusal. */
@@ -201,7 +220,7 @@ public final class ImportSupervisor {
         leadership.commitCommand(new ImportCommands.AbortImport(openImport.id(), reason));
     }
 
-    private synchronized void recordKeepalive(long importId) {
+    public synchronized void recordKeepalive(long importId) {
         activities.computeIfPresent(
                 importId,
                 (_, activity) ->

@@ -13,7 +13,9 @@ public record IngestServices(
         UploadService uploads,
         FileLoader fileLoader,
         FileDigester fileDigester,
-        DatasetGenerator generator) {
+        DatasetGenerator generator,
+        SourceReader sources,
+        PartStore parts) {
 
     /** Creates the components, which register their handlers. */
     public static IngestServices create(
@@ -27,11 +29,14 @@ public record IngestServices(
         ImportService imports = new ImportService(node, checker, replacements);
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
         SourceReader sourceReader = new SourceReader(node, sources);
+        UploadService uploads = new UploadService(node, imports, chunkWriter, columnStore);
         return new IngestServices(
                 imports,
-                new UploadService(node, imports, chunkWriter, columnStore),
+                uploads,
                 new FileLoader(node, imports, sourceReader, chunkWriter, columnStore),
                 new FileDigester(node, sourceReader),
-                new DatasetGenerator(node, imports, checker, chunkWriter, replicator));
+                new DatasetGenerator(node, imports, checker, chunkWriter, replicator),
+                sourceReader,
+                new PartStore(node, uploads, sourceReader, chunkWriter, columnStore));
     }
 }

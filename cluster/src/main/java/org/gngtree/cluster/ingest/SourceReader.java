@@ -8,6 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExportDirectory;
+import org.gngtree.api.ExportLocation;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
@@ -25,7 +27,7 @@ import org.gngtree.formats.storage.SourceException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files that clients name, on threads that no other work shares, since a source may stall. */
-final class SourceReader {
+public final class SourceReader {
     private final NodeContext node;
     private final AllowedSources allowedSources;
 
@@ -34,7 +36,7 @@ final class SourceReader {
         this.allowedSources = allowedSources;
     }
 
-    static @Nullable S3Access convertSettings(LoadRequest.@Nullable S3Settings s3) {
+    public static @Nullable S3Access convertSettings(LoadRequest.@Nullable S3Settings s3) {
         if (s3 == null) {
             return null;
         }
@@ -46,7 +48,7 @@ final class SourceReader {
     }
 
     /** Runs {@code read}, and converts its I/O failure to an {@link ApiException}. */
-    <T> T runRead(Scheduler.Work<T> read) {
+    public <T> T runRead(Scheduler.Work<T> read) {
         try {
             return node.scheduler().runWork(Scheduler.WorkClass.SOURCE, read);
         } catch (UncheckedIOException error) {
@@ -64,6 +66,11 @@ final class SourceReader {
                             + revision);
         }
         return input;
+    }
+
+    /** Returns the directory of an export if this worker may access it. Its methods belong in {@link #runRead}. */
+    public ExportDirectory openDirectory(ExportLocation location) {
+        return runRead(() -> allowedSources.openDirectory(location.location(), convertSettings(location.s3())));
     }
 
     /** The estimate parses a Parquet footer, which several tasks could otherwise do at once beyond the heap. */

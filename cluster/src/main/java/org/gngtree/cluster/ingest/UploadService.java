@@ -59,7 +59,7 @@ public final class UploadService {
 
     private final NodeContext node;
     private final ImportService imports;
-    private final UploadBuffers buffers;
+    final UploadBuffers buffers;
     private final ChunkWriter chunkWriter;
     private final ColumnFileStore columnStore;
 
@@ -142,6 +142,12 @@ public final class UploadService {
 
     private void storeOnWorker(
             ClientRequest clientRequest, long importId, int chunkIndex, Function<String, StoredChunk> upload) {
+        storeAllOnWorker(clientRequest, importId, chunkIndex, upload.andThen(List::of));
+    }
+
+    /** Records the files that {@code upload} has stored on the first worker that succeeds. */
+    void storeAllOnWorker(
+            ClientRequest clientRequest, long importId, int chunkIndex, Function<String, List<StoredChunk>> upload) {
         List<String> workers = ChunkWorkers.listWorkers(node, importId, chunkIndex);
         if (workers.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
@@ -149,11 +155,11 @@ public final class UploadService {
         List<String> targets =
                 new ArrayList<>(ChunkWorkers.drawSubstitutes(node, workers.getFirst(), SUBSTITUTE_COUNT));
         targets.addFirst(workers.getFirst());
-        Scatter<Integer, StoredChunk> scatter = new Scatter<>(
+        Scatter<Integer, List<StoredChunk>> scatter = new Scatter<>(
                 node.scheduler(), UPLOAD_HEDGE, index -> targets, (worker, indexes) -> upload.apply(worker));
         node.catalogClient()
-                .submitCommand(clientRequest.wrapCommand(
-                        new ImportCommands.AddChunks(importId, scatter.collectReplies(List.of(chunkIndex)))));
+                .submitCommand(clientRequest.wrapCommand(new ImportCommands.AddChunks(
+                        importId, scatter.collectReplies(List.of(chunkIndex)).getFirst())));
     }
 
     private static int validateRows(Import openImport, int chunkIndex, byte[] rows) {

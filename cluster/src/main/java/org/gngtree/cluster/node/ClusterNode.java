@@ -23,6 +23,8 @@ import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.erasure.ChunkRewriter;
 import org.gngtree.cluster.erasure.ErasureMonitor;
 import org.gngtree.cluster.erasure.ErasureServices;
+import org.gngtree.cluster.export.ExportService;
+import org.gngtree.cluster.export.PartEncoder;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.lease.LeaseRenewer;
 import org.gngtree.cluster.lease.ReadLease;
@@ -89,6 +91,7 @@ public final class ClusterNode {
     private final VersionLoader versionLoader;
     private final RowServices rows;
     private final EditCache edits;
+    private final ExportService exports;
     private final DeletionMasks deletionMasks;
     private final TailWorker tailWorker;
     private final RowPreloader rowPreloader;
@@ -174,17 +177,18 @@ public final class ClusterNode {
         QueryService queries = new QueryService(node, catalogReader, manifests, rows.getInputRows());
         EditCommitter editCommitter = new EditCommitter(node, store, replicator, edits);
         tokens = new NodeTokenApi(node, readLease);
+        IngestServices ingest = IngestServices.create(
+                node,
+                store,
+                replicator,
+                columnStore,
+                runtime.importSources(),
+                new ReplacingImports(node, transfer, editCommitter));
+        exports = new ExportService(node, new PartEncoder(node, transfer, edits));
         api = CompositeApi.combineImplementations(
+                new NodeExportApi(node, exports, ingest),
+                new NodeImportApi(node, ingest),
                 tokens,
-                new NodeImportApi(
-                        node,
-                        IngestServices.create(
-                                node,
-                                store,
-                                replicator,
-                                columnStore,
-                                runtime.importSources(),
-                                new ReplacingImports(node, transfer, editCommitter))),
                 new NodeQueryApi(queries),
                 new CandidateService(node, queries),
                 new NodeDatasetApi(
@@ -254,6 +258,7 @@ public final class ClusterNode {
                 startMaintenance("Refilling row files", refiller::refillRowFiles);
                 startMaintenance("Refilling cell files", cellRefiller::refillCellFiles);
             }
+            startMaintenance("Discarding export plans", exports::discardOldPlans);
             startMaintenance("Discarding edit files", edits::discardUnusedFiles);
             startMaintenance("Discarding workspaces", buildServices::discardUnusedWorkspaces);
             return true;

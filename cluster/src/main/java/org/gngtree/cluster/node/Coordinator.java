@@ -106,6 +106,10 @@ final class Coordinator {
         registerLeaderHandler(
                 ImportSupervisor.BEGIN,
                 (_, command) -> Objects.requireNonNull(importSupervisor).beginImport(command));
+        registerLeaderHandler(ImportSupervisor.KEEP_ALIVE, (_, importId) -> {
+            Objects.requireNonNull(importSupervisor).recordKeepalive(importId);
+            return true;
+        });
         registerLeaderHandler(
                 ImportSupervisor.LIST,
                 (_, _) -> Objects.requireNonNull(importSupervisor)

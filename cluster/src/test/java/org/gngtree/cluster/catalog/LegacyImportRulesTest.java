@@ -154,7 +154,7 @@ class LegacyImportRulesTest {
                 4,
                 100,
                 files,
-                new Import.Options(10, true, schema, null, null, null, null)));
+                new Import.Options(10, true, schema, null, null, null, null, null)));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
         return importId;
     }

@@ -49,4 +49,13 @@ public record RowBatch(
         int index = row * dimension + axis;
         return exactValues == null ? values[offset + index] : exactValues[index];
     }
+
+    /** The loop has no branch, so the JIT compiler vectorizes it. Only the largest exponent carries into the sign bit. */
+    public static boolean areFinite(float[] values, int start, int end) {
+        int bits = 0;
+        for (int index = start; index < end; index++) {
+            bits |= (Float.floatToRawIntBits(values[index]) & Integer.MAX_VALUE) + (1 << (Float.PRECISION - 1));
+        }
+        return bits >= 0;
+    }
 }

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOFunction;
+import org.gngtree.api.ExportDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directories and S3 endpoints that a worker may read on behalf of a client. Without this list, an API token would
+ * The directories and S3 endpoints that a worker may read, and write exports to, on behalf of a client. Without this list, an API token would
  * give access to the worker's own files and to every host that the worker can reach.
  */
 public record AllowedSources(List<SharedDirectory> directories, List<String> s3Endpoints) {
@@ -46,25 +48,49 @@ public record AllowedSources(List<SharedDirectory> directories, List<String> s3E
      */
     public InputFile describeFile(String location, @Nullable S3Access s3Access) throws IOException {
         if (InputLocations.isS3Location(location)) {
-            if (s3Access != null && !s3Endpoints.contains(s3Access.endpoint().toString())) {
-                throw createRefusal(s3Access.endpoint().toString());
-            }
+            checkEndpoint(s3Access);
             return InputLocations.createClient(location, s3Access).describeObject(location);
         }
-        // The lexical check comes first, so that the reply does not reveal which other files exist.
         Path path = parsePath(location);
-        Optional<SharedDirectory> parent = directories.stream()
+        SharedDirectory parent = requireParent(location, path);
+        Path realPath = parent.resolveLinks(path);
+        return findTarget(location, parent, directory -> directory.findFile(path, realPath));
+    }
+
+    /** Like {@link #describeFile}, for the directory of an export. It need not exist. */
+    public ExportDirectory openDirectory(String location, @Nullable S3Access s3Access) throws IOException {
+        if (InputLocations.isS3Location(location)) {
+            checkEndpoint(s3Access);
+            return new S3ExportDirectory(location, s3Access);
+        }
+        Path path = parsePath(location);
+        SharedDirectory parent = requireParent(location, path);
+        Path realPath = parent.resolveExistingLinks(path);
+        return findTarget(location, parent, directory -> directory.findDirectory(path, realPath));
+    }
+
+    private void checkEndpoint(@Nullable S3Access s3Access) throws AccessDeniedException {
+        if (s3Access != null && !s3Endpoints.contains(s3Access.endpoint().toString())) {
+            throw createRefusal(s3Access.endpoint().toString());
+        }
+    }
+
+    /** This lexical check precedes any access, so that the reply does not reveal which other files exist. */
+    private SharedDirectory requireParent(String location, Path path) throws AccessDeniedException {
+        return directories.stream()
                 .filter(directory -> path.startsWith(directory.getRoot()))
-                .findFirst();
-        if (parent.isPresent()) {
-            Path realPath = parent.get().resolveLinks(path);
-            // The parent comes first, so that a hung mount affects only links that leave their directory.
-            for (SharedDirectory directory :
-                    Stream.concat(parent.stream(), directories.stream()).toList()) {
-                Optional<InputFile> file = directory.findFile(path, realPath);
-                if (file.isPresent()) {
-                    return file.get();
-                }
+                .findFirst()
+                .orElseThrow(() -> createRefusal(location));
+    }
+
+    /** The parent comes first, so that a hung mount affects only links that leave their directory. */
+    private <T> T findTarget(String location, SharedDirectory parent, IOFunction<SharedDirectory, Optional<T>> finder)
+            throws IOException {
+        for (SharedDirectory directory :
+                Stream.concat(Stream.of(parent), directories.stream()).toList()) {
+            Optional<T> target = finder.apply(directory);
+            if (target.isPresent()) {
+                return target.get();
             }
         }
         throw createRefusal(location);

@@ -2,16 +2,20 @@ package org.gngtree.formats.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOFunction;
@@ -21,6 +25,8 @@ import org.apache.commons.io.function.IOFunction;
  * relative to the open parent, and follows no link. It therefore stays below the root, whatever has been replaced since.
  */
 record ConfinedPath(Path realRoot, Path realPath) {
+    private static final int MAX_WRITE_BYTES = 1 << 20;
+
     BasicFileAttributes readAttributes() throws IOException {
         return applyToParent(parent -> parent.getFileAttributeView(
                         getLastName(), BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
@@ -34,6 +40,51 @@ record ConfinedPath(Path realRoot, Path realPath) {
             IOUtils.readFully(channel.position(position), range);
             return range.array();
         }
+    }
+
+    ConfinedPath resolveName(String name) {
+        return new ConfinedPath(realRoot, realPath.resolve(name));
+    }
+
+    /** Returns the names in the parent directory. */
+    List<String> listSiblings() throws IOException {
+        return applyToParent(parent -> {
+            List<String> names = new ArrayList<>();
+            parent.forEach(entry -> names.add(entry.getFileName().toString()));
+            return names;
+        });
+    }
+
+    /** Replaces the file atomically and durably, through the sibling {@code temporaryName}. */
+    void writeFile(Path temporaryName, byte[] contents) throws IOException {
+        applyToParent(parent -> {
+            try (SeekableByteChannel channel = parent.newByteChannel(
+                    temporaryName, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE))) {
+                // Pieces bound the native buffer that the JDK keeps for the thread.
+                for (int offset = 0; offset < contents.length; ) {
+                    offset += channel.write(
+                            ByteBuffer.wrap(contents, offset, Math.min(MAX_WRITE_BYTES, contents.length - offset)));
+                }
+                ((FileChannel) channel).force(true);
+            }
+            parent.move(temporaryName, parent, getLastName());
+            try (SeekableByteChannel directory = parent.newByteChannel(Path.of("."), Set.of(StandardOpenOption.READ))) {
+                ((FileChannel) directory).force(true);
+            }
+            return true;
+        });
+    }
+
+    /** Returns whether the file existed. */
+    boolean deleteFile() throws IOException {
+        return applyToParent(parent -> {
+            try {
+                parent.deleteFile(getLastName());
+                return true;
+            } catch (NoSuchFileException _) {
+                return false;
+            }
+        });
     }
 
     Path getRelativePath() {

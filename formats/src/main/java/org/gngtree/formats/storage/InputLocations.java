@@ -96,7 +96,7 @@ public final class InputLocations {
     static S3Client createClient(String location, @Nullable S3Access s3Access) throws IOException {
         if (s3Access == null) {
             throw new SourceException.InvalidLocation(
-                    location + ": reading from S3 requires --s3-endpoint, --s3-region and credentials");
+                    location + ": S3 requires --s3-endpoint, --s3-region and credentials");
         }
         return new S3Client(s3Access);
     }

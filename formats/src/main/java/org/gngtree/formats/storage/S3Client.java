@@ -35,7 +35,7 @@ import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * The three read operations of S3, with path-style addresses and signature version 4. It contacts only the configured
+ * The five operations of S3 that imports and exports need, with path-style addresses and signature version 4. It contacts only the configured
  * endpoint: it follows no redirect. A request that fails without a reply or with status 429 or 5xx is repeated.
  */
 final class S3Client {
@@ -131,8 +131,22 @@ final class S3Client {
         return bytes;
     }
 
+    void putObject(String location, byte[] contents) throws IOException {
+        sendRequest(SdkHttpMethod.PUT, location, Map.of(), Map.of(), contents);
+    }
+
+    void deleteObject(String location) throws IOException {
+        sendRequest(SdkHttpMethod.DELETE, location, Map.of(), Map.of());
+    }
+
     private Reply sendRequest(
             SdkHttpMethod method, String location, Map<String, String> query, Map<String, String> headers)
+            throws IOException {
+        return sendRequest(method, location, query, headers, new byte[0]);
+    }
+
+    private Reply sendRequest(
+            SdkHttpMethod method, String location, Map<String, String> query, Map<String, String> headers, byte[] body)
             throws IOException {
         long startNanos = System.nanoTime();
         int unansweredCount = 0;
@@ -141,7 +155,7 @@ final class S3Client {
                 String problem;
                 boolean isRetryable;
                 try {
-                    Reply reply = receiveReply(signRequest(method, location, query, headers));
+                    Reply reply = sendAttempt(signRequest(method, location, query, headers, body), method, body);
                     if (reply.status() < 300) {
                         return reply;
                     }
@@ -177,18 +191,28 @@ final class S3Client {
         }
     }
 
-    /** Waits while data arrives. The timeout of {@link HttpRequest} would not cover the body. */
-    private Reply receiveReply(HttpRequest request) throws InterruptedException, ExecutionException, TimeoutException {
+    /** Waits while data leaves or arrives. The timeout of {@link HttpRequest} would not cover the body. */
+    private Reply sendAttempt(HttpRequest.Builder builder, SdkHttpMethod method, byte[] requestBody)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        ByteArrayInputStream unsent = new ByteArrayInputStream(requestBody);
+        HttpRequest request = builder.method(
+                        method.name(),
+                        requestBody.length == 0
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.fromPublisher(
+                                        HttpRequest.BodyPublishers.ofInputStream(() -> unsent), requestBody.length))
+                .build();
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         CompletableFuture<HttpResponse<Void>> exchange = HTTP_CLIENT.sendAsync(
                 request, HttpResponse.BodyHandlers.ofByteArrayConsumer(bytes -> bytes.ifPresent(body::writeBytes)));
         while (true) {
             int receivedBytes = body.size();
+            int unsentBytes = unsent.available();
             try {
                 HttpResponse<Void> response = exchange.get(timing.stallTimeout().toMillis(), TimeUnit.MILLISECONDS);
                 return new Reply(response.statusCode(), response.headers(), body.toByteArray());
             } catch (TimeoutException exception) {
-                if (body.size() == receivedBytes) {
+                if (body.size() == receivedBytes && unsent.available() == unsentBytes) {
                     exchange.cancel(true);
                     throw new TimeoutException(
                             "no data arrived for " + timing.stallTimeout().toSeconds() + " s");
@@ -197,8 +221,12 @@ final class S3Client {
         }
     }
 
-    private HttpRequest signRequest(
-            SdkHttpMethod method, String location, Map<String, String> query, Map<String, String> headers) {
+    private HttpRequest.Builder signRequest(
+            SdkHttpMethod method,
+            String location,
+            Map<String, String> query,
+            Map<String, String> headers,
+            byte[] body) {
         SdkHttpRequest.Builder unsigned = SdkHttpRequest.builder()
                 .method(method)
                 .uri(access.endpoint())
@@ -208,21 +236,21 @@ final class S3Client {
                 .sign(request -> request.identity(
                                 AwsCredentialsIdentity.create(access.accessKeyId(), access.secretAccessKey()))
                         .request(unsigned.build())
+                        .payload(() -> new ByteArrayInputStream(body))
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, access.region())
                         .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                         .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
                 .request();
         URI uri = signed.getUri();
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(uri).method(method.name(), HttpRequest.BodyPublishers.noBody());
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri);
         signed.forEachHeader((name, values) -> {
             if (!name.equalsIgnoreCase("Host")) {
                 request.header(name, values.getFirst());
             }
         });
         headers.forEach(request::header);
-        return request.build();
+        return request;
     }
 
     private Element parseXml(String location, byte[] body) throws IOException {

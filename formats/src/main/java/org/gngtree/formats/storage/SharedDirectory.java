@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.gngtree.api.ExportDirectory;
 
 /**
  * A directory that may be a network mount, and that other users may modify at any time. If it hangs, its calls time out
@@ -52,6 +55,32 @@ public final class SharedDirectory {
         });
     }
 
+    /** Returns the directory at {@code path}, which need not exist, if its {@code realPath} is within this one. */
+    Optional<ExportDirectory> findDirectory(Path path, Path realPath) throws IOException {
+        return callWithTimeout(path, () -> confinePath(realPath))
+                .map(target -> new SharedExportDirectory(this, path, target));
+    }
+
+    SeekableByteChannel openChannel(Path path, ConfinedPath target, long size) {
+        return new RangeChannel(
+                size,
+                MAX_RANGE_BYTES,
+                (position, byteCount) -> callWithTimeout(path, () -> target.readRange(position, byteCount)));
+    }
+
+    /** Like {@link #resolveLinks}, but the last names of {@code path} below the root need not exist. */
+    Path resolveExistingLinks(Path path) throws IOException {
+        try {
+            return resolveLinks(path);
+        } catch (NoSuchFileException missing) {
+            if (path.equals(root)) {
+                throw missing;
+            }
+            return resolveExistingLinks(Objects.requireNonNull(path.getParent()))
+                    .resolve(path.getFileName());
+        }
+    }
+
     private Optional<ConfinedPath> confinePath(Path realPath) throws IOException {
         return Files.exists(root)
                 ? Optional.of(new ConfinedPath(root.toRealPath(), realPath))
@@ -59,7 +88,7 @@ public final class SharedDirectory {
                 : Optional.empty();
     }
 
-    private <T> T callWithTimeout(Path path, Callable<T> operation) throws IOException {
+    <T> T callWithTimeout(Path path, Callable<T> operation) throws IOException {
         return calls.call(path, operation, () -> {
             Optional<ConfinedPath> target = confinePath(path.toRealPath());
             return target.isEmpty() ? new byte[0] : target.get().readRange(0, 1);
@@ -115,10 +144,8 @@ public final class SharedDirectory {
 
         @Override
         public SeekableByteChannel openChannel() throws IOException {
-            return new RangeChannel(
-                    callWithTimeout(path, target::readAttributes).size(),
-                    MAX_RANGE_BYTES,
-                    (position, byteCount) -> callWithTimeout(path, () -> target.readRange(position, byteCount)));
+            return SharedDirectory.this.openChannel(
+                    path, target, callWithTimeout(path, target::readAttributes).size());
         }
     }
 }

@@ -13,6 +13,7 @@ final class ApiRoutes {
                         ImportRoutes.createRoutes(api),
                         DatasetRoutes.createRoutes(api),
                         DeletionRoutes.createRoutes(api),
+                        ExportRoutes.createRoutes(api),
                         BuildRoutes.createRoutes(api),
                         ScheduleRoutes.createRoutes(api),
                         QueryRoutes.createRoutes(api),

@@ -1,0 +1,66 @@
+"""Exports and restores."""
+
+import datetime
+
+import pytest
+
+from gngtree import ApiError, Export, NotFoundError
+
+
+@pytest.fixture
+def export_directory(new_dataset, tmp_path):
+    attributes = {"id": [7, None, 2**62], "day": [datetime.date(2020, 2, 29), None, None], "person": ["é", "b", None]}
+    new_dataset.import_rows([[0.5, 1], [1.5, 2], [2.5, 3]], labels=["x", "y", ""], attributes=attributes)
+    new_dataset.import_rows([[3.5, 4]])
+    revision = new_dataset.delete_rows({"person": {"eq": "b"}}).revision
+    assert new_dataset.export_rows(tmp_path / "export") == Export(revision, 3)
+    return tmp_path / "export"
+
+
+def test_pandas_reads_the_directory(export_directory):
+    pytest.importorskip("pyarrow")
+    pd = pytest.importorskip("pandas")
+    frame = pd.read_parquet(export_directory, dtype_backend="pyarrow").astype(object)
+
+    assert frame["_id"].tolist() == [0, 2, 3]
+    assert [list(vector) for vector in frame["vector"]] == [[0.5, 1], [2.5, 3], [3.5, 4]]
+    assert frame["label"].tolist() == ["x", "", pd.NA]
+    assert frame["id"].tolist() == [7, 2**62, pd.NA]
+    assert frame["day"].tolist() == [datetime.date(2020, 2, 29), pd.NA, pd.NA]
+    assert frame["person"].tolist() == ["é", pd.NA, pd.NA]
+
+
+def test_restore_keeps_the_ids(client, new_dataset, export_directory):
+    new_dataset.delete()
+
+    assert new_dataset.restore_rows(export_directory).row_count == 3
+
+    client.wait_for_build(new_dataset.submit_build().id)
+    assert new_dataset.search([0, 0], 3).ids.tolist() == [0, 2, 3]
+    with pytest.raises(FileExistsError, match="new or empty directory"):
+        new_dataset.export_rows(export_directory)
+
+
+def test_damaged_or_incomplete_export_leaves_nothing(client, new_dataset, export_directory):
+    new_dataset.delete()
+    part = max(export_directory.glob("*.parquet"))
+    part.write_bytes(part.read_bytes()[:-1])
+
+    with pytest.raises(ApiError, match=f"damaged: {part.name}"):
+        new_dataset.restore_rows(export_directory)
+    part.unlink()
+    with pytest.raises(FileNotFoundError, match=f"lacks {part.name}"):
+        new_dataset.restore_rows(export_directory)
+
+    assert [open_import for open_import in client.list_imports() if open_import.dataset == new_dataset.name] == []
+    with pytest.raises(NotFoundError):
+        new_dataset.get_status()
+
+
+def test_workers_refuse_a_directory_that_is_not_allowed(new_dataset, export_directory):
+    with pytest.raises(ApiError, match="GNGTREE_IMPORT_SOURCES"):
+        new_dataset.export_rows(export_directory / "next", on_workers=True)
+    with pytest.raises(ApiError, match="GNGTREE_IMPORT_SOURCES"):
+        new_dataset.restore_rows(export_directory, on_workers=True)
+    with pytest.raises(ValueError, match="on_workers=True"):
+        new_dataset.export_rows("s3://bucket/prefix")

@@ -1,0 +1,84 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an open export contains. Later imports, removals and edits of its dataset change none of it.
+ *
+ * @param chunks one per part, with the edits up to the revision of {@code pin}
+ */
+public record ExportSnapshot(long id, ExportPin pin, DatasetSchema schema, List<Chunk> chunks) {
+    /** Throws unless {@code id} is an open export of {@code dataset}. */
+    public static ExportPin requirePin(Catalog catalog, String dataset, long id) {
+        ExportPin pin =
+                catalog.requireDataset(dataset).input().edits().exports().get(id);
+        if (pin == null) {
+            Import owner = catalog.imports().get(id);
+            throw new ApiException(
+                    ErrorCode.NOT_FOUND,
+                    "dataset '" + dataset + "' has no open export " + id
+                            + (owner == null || owner.abortReason() == null ? "" : ": " + owner.abortReason()));
+        }
+        return pin;
+    }
+
+    public static ExportSnapshot fromCatalog(Catalog catalog, String dataset, long id) {
+        ExportPin pin = requirePin(catalog, dataset, id);
+        return new ExportSnapshot(
+                id,
+                pin,
+                catalog.requireImport(id).getSchema(),
+                selectLiveChunks(catalog.requireDataset(dataset).input().listChunks(id), pin));
+    }
+
+    public long countRows() {
+        return chunks.stream().mapToLong(Chunk::countLiveRows).sum();
+    }
+
+    /** Returns the files in id order. {@code dataset} can be any state in which the export is open. */
+    public List<ExportedFile> listFiles(Dataset dataset) {
+        Map<Long, InputFile> presentFiles = dataset.input().files().stream()
+                .filter(file -> file.isInputOf(id))
+                .collect(Collectors.toMap(InputFile::id, file -> file));
+        return dataset.input().listIdentities().stream()
+                .filter(identity -> identity.id() <= pin.lastFileId())
+                .map(identity -> describeFile(
+                        identity,
+                        presentFiles.get(identity.id()),
+                        dataset.input().edits().editedFiles().get(identity.id())))
+                .toList();
+    }
+
+    /** A file without a remaining row loses its name, as it does in a compaction. */
+    private ExportedFile describeFile(FileIdentity identity, @Nullable InputFile present, @Nullable EditedFile edited) {
+        if (present == null) {
+            return new ExportedFile(identity, edited == null ? 0 : edited.firstRowId(), 0);
+        }
+        int partCount = selectLiveChunks(present.chunks(), pin).size();
+        return new ExportedFile(
+                new FileIdentity(
+                        identity.id(),
+                        partCount == 0 ? EditedFile.NO_NAME : present.name(),
+                        false,
+                        identity.fingerprint(),
+                        identity.chunks(),
+                        identity.vectorDigest(),
+                        identity.columnDigest()),
+                edited == null ? present.chunks().getFirst().firstId() : edited.firstRowId(),
+                partCount);
+    }
+
+    private static List<Chunk> selectLiveChunks(List<Chunk> chunks, ExportPin pin) {
+        return chunks.stream()
+                .map(chunk -> chunk.selectRevision(pin.revision()))
+                .filter(chunk -> chunk.countLiveRows() > 0)
+                .toList();
+    }
+}

@@ -1,0 +1,94 @@
+package org.gngtree.cluster.export;
+
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.attributes.ColumnFile;
+import org.gngtree.core.attributes.ColumnSet;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.ChunkFile;
+import org.gngtree.formats.parquet.ExportPart;
+import org.gngtree.formats.parquet.ExportPartWriter;
+
+/** Turns a chunk of an export into its Parquet file. Any node can, since it fetches the files that it lacks. Thread-safe. */
+public final class PartEncoder {
+    /** The stored files, their rows and columns, the writer's buffer, and its result. */
+    private static final int COPY_COUNT = 4;
+
+    /** The id of a row and its levels in a Parquet file. */
+    private static final int ROW_OVERHEAD_BYTES = 16;
+
+    private final NodeContext node;
+    private final BlobTransfer transfer;
+    private final EditCache edits;
+
+    public PartEncoder(NodeContext node, BlobTransfer transfer, EditCache edits) {
+        this.node = node;
+        this.transfer = transfer;
+        this.edits = edits;
+    }
+
+    static long countColumnBytes(Catalog catalog, Chunk chunk) {
+        return chunk.labelBlobName() == null
+                ? 0
+                : catalog.requireBlob(chunk.labelBlobName()).size();
+    }
+
+    static long estimatePartBytes(Catalog catalog, Chunk chunk) {
+        return catalog.requireBlob(chunk.blobName()).size()
+                + countColumnBytes(catalog, chunk)
+                + (long) chunk.rowCount() * ROW_OVERHEAD_BYTES;
+    }
+
+    /** Returns what {@code consumer} makes of the file, whose memory is reserved until then. */
+    <T> T encodePart(Catalog catalog, Chunk chunk, ExportPart.Layout layout, Function<byte[], T> consumer) {
+        long partBytes = estimatePartBytes(catalog, chunk);
+        long[] deletedIds = edits.listDeletedIds(chunk);
+        try (MemoryBudget.Reservation reservation =
+                node.memory().reserveBytes(MemoryPool.IMPORTS, COPY_COUNT * partBytes)) {
+            byte[] contents = createFile(catalog, chunk, deletedIds, layout);
+            reservation.forceResize(partBytes);
+            return consumer.apply(contents);
+        }
+    }
+
+    private byte[] createFile(Catalog catalog, Chunk chunk, long[] deletedIds, ExportPart.Layout layout) {
+        byte[] rowFile = transfer.loadBytes(catalog.requireBlob(chunk.blobName()));
+        String columnName = chunk.labelBlobName();
+        byte[] columnFile = columnName == null ? new byte[0] : transfer.loadBytes(catalog.requireBlob(columnName));
+        return node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
+            RowBlock rows = ChunkFile.open(new ArrayByteSource(rowFile), chunk.blobName())
+                    .readRows(0, chunk.rowCount(), chunk.firstId());
+            int[] liveRows = IntStream.range(0, chunk.rowCount())
+                    .filter(row -> Arrays.binarySearch(deletedIds, rows.getId(row)) < 0)
+                    .toArray();
+            ColumnSet columns = columnName == null
+                    ? null
+                    : new ColumnFile(new ArrayByteSource(columnFile), columnName).readColumns(0, chunk.rowCount());
+            if (liveRows.length < chunk.rowCount()) {
+                IntStream.range(0, liveRows.length).forEach(row -> rows.copyRows(rows, liveRows[row], row, 1));
+                rows.clear();
+                rows.reserveRows(liveRows.length);
+                columns = columns == null ? null : columns.copyRows(liveRows);
+            }
+            if (InputChecksum.sumContents(chunk.firstId(), rows, _ -> true) != chunk.computeLiveContentHash()) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "the remaining rows of " + chunk.blobName() + " differ from their checksum");
+            }
+            return ExportPartWriter.encodePart(new ExportPart(rows, columns), layout);
+        });
+    }
+}

@@ -1,0 +1,41 @@
+package org.gngtree.formats.parquet;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.core.attributes.ColumnSet;
+import org.gngtree.core.data.RowBlock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of one Parquet file of an export.
+ *
+ * @param columns by key, those that the chunk stores; null if it has none
+ */
+public record ExportPart(RowBlock rows, @Nullable ColumnSet columns) {
+    static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+
+    /** The key in the footer whose value has a 1 for each nullable field that {@code columns} has, and a 0 for the others. */
+    static final String STORED_COLUMNS_KEY = "gngtree.stored_columns";
+
+    /** The id and the vector precede the nullable fields. */
+    static final int FIXED_FIELD_COUNT = 2;
+
+    /** The field names that all parts of an export share, so that readers can concatenate them. */
+    public record Layout(String idName, String vectorName, List<AttributeDefinition> valueColumns) {
+        /** An attribute keeps its name, so the id or the vector gets leading underscores if an attribute has theirs. */
+        public static Layout fromSchema(DatasetSchema schema, boolean hasLabels) {
+            List<AttributeDefinition> columns = new ArrayList<>(schema.attributeColumns());
+            if (hasLabels) {
+                columns.addFirst(new AttributeDefinition(ColumnSet.LABEL_NAME, AttributeDefinition.Type.STRING));
+            }
+            return new Layout(findUnusedName("id", schema), findUnusedName("vector", schema), List.copyOf(columns));
+        }
+
+        private static String findUnusedName(String name, DatasetSchema schema) {
+            return schema.findAttribute(name).isEmpty() ? name : findUnusedName("_" + name, schema);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+# Export and restore
+
+## Problem
+
+A catalog backup needs the workers' disks, so a lab had no copy of its rows outside the cluster, and no way to move a dataset. Importing the
+original files again renumbers the rows and revives the deleted ones. Users hold ids, and training samples hash them.
+
+## The snapshot
+
+| Option | Verdict |
+|---|---|
+| No state: each request names the revision, and fails once a compaction has erased one of its rows | A dataset without versions is compacted 2 s after each deletion, so a long export would never finish |
+| A reader like a version, with chunks replaced beside it | The part list would change under the client as chunks are merged |
+| **An import without chunks, and a pin in the dataset** | Chosen. Imports and builds share their ids, so `isInputOf` selects the files. Listing, aborting and expiry existed |
+
+No chunk is replaced while a pin exists, so every node derives the same parts and bytes, and any request can be repeated anywhere. The price
+is that an abandoned export delays an erasure. An import's 2 minutes are too short for four parts on a slow link, and its 6 hours too long, hence 15 minutes.
+
+## Parquet
+
+Hardwood has no writer. `parquet-hadoop` needs Hadoop's classes and takes one call per value; it was not tried. The encoder uses only Apache's
+metadata structures. Plain, uncompressed pages make the vectors of a page one bulk copy, and repetition levels cost 4 bytes per row at dimension 64.
+
+The restore does not use the import's reader either. That one converts every value through a double, starts a thread per file, which the simulation cannot
+schedule, and turns a null label into a refusal. A part is checked against its SHA-256 first, so a decoder of 130 lines for our own layout suffices.
+
+Readers need one schema for all parts, but a chunk has only the columns of its import. The footer therefore says which were stored. Otherwise a restored
+column file would gain null columns and another checksum, and a nightly import would call its file relabelled.
+
+## The restore
+
+It is an import with given ids, so admission, replication, the check before the commit and the cleanup are shared. The manifest enters the catalog in batches:
+one command would have limited a restorable dataset to about 15,000 files (calculated).
+
+The manifest has each file's identity as it was imported. A file whose restored chunks differ from that has had rows deleted, and becomes an `EditedFile` again.
+A flag in the manifest would have needed the history of `editedFiles`, which changes during the export.
+
+File ids are renumbered, because they must continue those of a deleted dataset of the same name. Row ids cannot be, so a restore refuses an existing dataset.
