@@ -5,7 +5,5 @@
 **Cause.** NumPy converts mixed columns to float64 before the rounding check sees them. An integer escapes only if its float64 value is also a float32 value,
 which holds for about one in 2^29 of the integers above 2^53. Any other is refused.
 
-**Open.** Refusing every float64 from 2^53 on would also refuse float32 values that were widened. Checking each integer column in its own type needs a second
-check before the columns are stacked, and was not built.
-
-**Test.** `test_integer_above_float64_precision_beside_a_float_column_is_refused` is an expected failure.
+**Fix.** Refusing every float64 from 2^53 on would also refuse float32 values that were widened. Instead, an axis with such a value is read again in its own type, and
+an integer that float64 has changed is rounded to odd. It then differs from every float32 value, so the existing check refuses it, and with `allow_rounding` it is not rounded twice.

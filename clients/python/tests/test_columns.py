@@ -254,7 +254,11 @@ def test_text_with_leading_zeros_is_no_integer(new_dataset):
         new_dataset.import_rows([[1.5]], attributes={"person": ["007"]})
 
 
-@pytest.mark.xfail(reason="K276", raises=pytest.fail.Exception, strict=True)
-def test_integer_above_float64_precision_beside_a_float_column_is_refused(new_dataset):
-    with pytest.raises(ValueError, match="allow_rounding"):
-        new_dataset.import_rows(pd.DataFrame({"x": [2**53 + 1], "y": [0.5]}), vector_columns=["x", "y"])
+@pytest.mark.parametrize(
+    "create_table", [pd.DataFrame, pa.table, lambda columns: pd.DataFrame(columns).convert_dtypes()]
+)
+def test_integer_above_float64_precision_beside_a_float_column_is_refused(new_dataset, create_table):
+    for value in (2**53 + 1, -(2**60) + 1):
+        with pytest.raises(ValueError, match="allow_rounding"):
+            new_dataset.import_rows(create_table({"x": [value], "y": [0.5]}), vector_columns=["x", "y"])
+    assert new_dataset.import_rows(create_table({"x": [2**60], "y": [0.5]}), vector_columns=["x", "y"]).row_count == 1

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from ._arrays import check_array
 from ._default_vector import is_list_column, select_default_vector
 from ._records import DatasetStatus
+from ._rounding import mark_inexact_integers
 from ._tables import Table, open_table
 
 
@@ -151,6 +152,8 @@ def _read_vectors(
         parts = [_stack_lists(name, text, column) for text, column in zip(vector_columns, matrix.T, strict=True)]
         matrix = parts[0] if len(parts) == 1 else np.column_stack(parts)
     vectors = check_array(name, matrix, 2)
+    if vectors.shape[1] == len(indexes):
+        vectors = mark_inexact_integers(vectors, lambda axis: table.read_column(indexes[axis]))
     used_indexes = {*indexes, *other_indexes}
     if omitted_names := [text for index, text in enumerate(names) if index not in used_indexes]:
         warnings.warn(f"the columns {omitted_names} of {name} are not in the schema, and are omitted", stacklevel=1)

@@ -1,5 +1,7 @@
 """Refuses values that float32 changes by 1 or more, or merges, by the rules of docs/input.md."""
 
+from collections.abc import Callable
+from numbers import Integral
 from typing import Any
 
 import numpy as np
@@ -11,6 +13,7 @@ _SIGNIFICANT_RANGE_FRACTION = 2.0**-20
 _SIGNIFICANT_DIFFERENCE = 2.0**-10
 _FLOAT64_NOISE = 2.0**-46
 _MIN_INEXACT_MAGNITUDE = 2.0**24
+_MIN_INEXACT_FLOAT64_MAGNITUDE = 2.0**53
 
 
 def check_rounding(rows: NDArray[Any], rounded: NDArray[np.float32], first_row: int) -> None:
@@ -29,6 +32,23 @@ def check_rounding(rows: NDArray[Any], rounded: NDArray[np.float32], first_row: 
             row = _find_collapsed_row(rows[batch, axis].astype(np.float64), min_differences[axis])
             if row is not None:
                 raise _create_error(rows, start + row, int(axis), first_row)
+
+
+def mark_inexact_integers(rows: NDArray[Any], read_axis: Callable[[int], NDArray[Any]]) -> NDArray[Any]:
+    """Rounds to odd the integers that stacking has rounded to float64, so that none passes for a float32 value.
+
+    `read_axis` returns an axis of `rows` in its original type.
+    """
+    if rows.dtype != np.float64 or not rows.size or max(-rows.min(), rows.max()) < _MIN_INEXACT_FLOAT64_MAGNITUDE:
+        return rows
+    marked = rows.copy()
+    is_suspect = (np.abs(rows) >= _MIN_INEXACT_FLOAT64_MAGNITUDE) & (rows.view(np.int64) % 2 == 0)
+    for axis in map(int, np.flatnonzero(is_suspect.any(axis=0))):
+        originals = read_axis(axis)
+        for row in np.flatnonzero(is_suspect[:, axis]):
+            if isinstance(originals[row], Integral) and (error := int(originals[row]) - int(rows[row, axis])):
+                marked[row, axis] = np.nextafter(rows[row, axis], error * np.inf)
+    return marked
 
 
 def _create_error(rows: NDArray[Any], row: int, axis: int, first_row: int) -> ValueError:

@@ -32,6 +32,8 @@ for table_name, columns in TABLES.items():
     frame.to_json(f"samples/schema-{table_name}.jsonl", orient="records", lines=True, date_format="iso")
     frame.to_parquet(f"samples/schema-{table_name}.parquet", store_schema=False)
 
+pd.DataFrame({"x": [0.5, 1.5], "site": [None, None]}).to_parquet("samples/schema-null-type.parquet", store_schema=False)
+
 arrays = {
     "x": np.array([[0.5], [1.5], [2.5]]),
     "person": np.array([2**63 - 1, 0, -(2**63)]),

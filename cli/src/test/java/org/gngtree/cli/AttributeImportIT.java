@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -116,6 +117,15 @@ class AttributeImportIT extends ImportFixture {
         runImport(directory, reader).assertFailure(expectedMessage);
         assertRowCount(runImport(second, "--allow-duplicates", reader), 4);
         assertRowCount(runImport(directory, reader), 4);
+    }
+
+    @Test
+    void linkWithAnotherPartitionValueIsRefused() throws IOException {
+        Path first = writeFile("person=1/f.csv", "x,y\n" + formatRows(0, 2));
+        Files.createSymbolicLink(directory.resolve("person=2"), first.getParent());
+
+        runImport(directory, "--attribute-column=person").assertFailure("other labels or attributes");
+        assertRowCount(runImport(directory, "--attribute-column=person", "--allow-duplicates"), 4);
     }
 
     @Test

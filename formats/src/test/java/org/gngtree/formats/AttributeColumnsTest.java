@@ -41,6 +41,13 @@ class AttributeColumnsTest {
                         Arrays.asList(DATE, null, LATE_DATE));
     }
 
+    @Test
+    void readsParquetColumnOfTheNullType() throws IOException {
+        InputFile input = LocalFile.describeFile(SampleRows.getResource("schema-null-type.parquet"));
+
+        assertThat(readAttributes(input, selectAttributes("site:string"))).containsExactly(Arrays.asList(null, null));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"npz", "hdf5"})
     void readsTypedArrays(String extension) throws IOException {

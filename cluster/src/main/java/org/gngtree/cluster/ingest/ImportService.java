@@ -243,6 +243,10 @@ public final class ImportService {
             maxRowCount = Math.min(maxRowCount, MAX_LABELLED_ROW_COUNT);
         }
         Arguments.checkRange("the row count", expectedRowCount, 0, (long) maxRowCount * ImportLimits.MAX_CHUNK_COUNT);
+        if (expectedRowCount == 0) {
+            // The count is unknown. Small chunks would slow a large import, whereas a small one needs no parallelism.
+            return maxRowCount;
+        }
         long workerCount = Math.max(
                 node.settings().initialWorkerCount(),
                 node.peers().listAvailableWorkers().size());

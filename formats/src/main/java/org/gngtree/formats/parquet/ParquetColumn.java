@@ -60,6 +60,7 @@ final class ParquetColumn {
         return isLabel(schema)
                 || (schema.maxRepetitionLevel() == 0
                         && (findTimeUnit(schema) != null
+                                || schema.logicalType() instanceof LogicalType.NullType
                                 || EnumSet.of(PhysicalType.FLOAT, PhysicalType.DOUBLE, PhysicalType.BOOLEAN)
                                         .contains(schema.type())));
     }

@@ -64,6 +64,15 @@ public final class InputLocations {
         return omitAliases(files);
     }
 
+    /** A link in a partition directory with another value supplies other rows than the file at {@code keptLocation}. */
+    private static boolean isAlias(String location, String keptLocation) {
+        Map<String, String> keptValues = PartitionPaths.parseValues(keptLocation);
+        return !location.equals(keptLocation)
+                && PartitionPaths.parseValues(location).entrySet().stream()
+                        .allMatch(entry ->
+                                entry.getValue().equals(keptValues.getOrDefault(entry.getKey(), entry.getValue())));
+    }
+
     /**
      * Of the paths that lead to one file, keeps the one with the fewest symbolic links. A file that is named twice by that
      * path is read twice.
@@ -75,8 +84,9 @@ public final class InputLocations {
                         InputFile::getAbsoluteLocation,
                         BinaryOperator.minBy(Comparator.comparingLong(InputLocations::countLinks))));
         Map<Boolean, List<InputFile>> filesBySelection = files.stream()
-                .collect(Collectors.partitioningBy(
-                        file -> file.getAbsoluteLocation().equals(locationsByTarget.get(file.getRealLocation()))));
+                .collect(Collectors.partitioningBy(file -> !isAlias(
+                        file.getAbsoluteLocation(),
+                        Objects.requireNonNull(locationsByTarget.get(file.getRealLocation())))));
         reportPaths(
                 "omitted symbolic links to other files of the command",
                 filesBySelection.getOrDefault(false, List.of()).stream()
