@@ -33,6 +33,10 @@ final class IndexSubtreeWriter {
 
     private final Codebook codebook;
     private final RowSink leafSink;
+
+    /** The rows of the subtree without their payloads, which no consumer of a leaf needs. */
+    private final RowBlock plainRows;
+
     private final RowBlock leafRows;
     private final long[] ids;
     private Region region;
@@ -43,6 +47,7 @@ final class IndexSubtreeWriter {
         this.subtree = subtree;
         this.codebook = codebook;
         this.leafSink = leafSink;
+        plainRows = subtree.rows().shareRows();
         leafRows = new RowBlock(subtree.rows().getDimension(), 0);
         region = createRegion(subtree);
         rowOrder = format == IndexFormat.MONOLITHIC
@@ -132,13 +137,13 @@ final class IndexSubtreeWriter {
     private void addLeaf(IndexNode leaf, @Nullable SegmentEncoder encoder) throws IOException {
         leafRows.clear();
         if (encoder == null || format == IndexFormat.MONOLITHIC) {
-            Kernels.gatherRows(subtree.rows(), rowOrder, leaf.firstRow(), leaf.getEndRow(), leafRows);
+            Kernels.gatherRows(plainRows, rowOrder, leaf.firstRow(), leaf.getEndRow(), leafRows);
         } else {
             // Sorting has loaded the rows into the cache.
             int[] sortedRows =
                     encoder.sortRows(subtree.rows(), Arrays.copyOfRange(rowOrder, leaf.firstRow(), leaf.getEndRow()));
             System.arraycopy(sortedRows, 0, rowOrder, leaf.firstRow(), sortedRows.length);
-            leafRows.addRows(subtree.rows(), sortedRows, 0, sortedRows.length);
+            leafRows.addRows(plainRows, sortedRows, 0, sortedRows.length);
         }
         System.arraycopy(leafRows.getIds(), 0, ids, leaf.firstRow(), leaf.rowCount());
         region = region.extendBall(leafRows);

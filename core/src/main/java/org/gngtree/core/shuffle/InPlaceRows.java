@@ -63,6 +63,7 @@ public final class InPlaceRows {
         /** All zero between windows. */
         private final int[] countByNodeId;
 
+        private final BitSet movedRowIndexes = new BitSet();
         private int rowCount;
 
         public Builder(int treeNodeCount) {
@@ -83,6 +84,7 @@ public final class InPlaceRows {
                     int treeNodeId = treeNodeIds[row];
                     if (countByNodeId[treeNodeId] * MIN_FRACTION_DENOMINATOR < end - start) {
                         movedRows[movedCount++] = row;
+                        movedRowIndexes.set(rowCount + row);
                         continue;
                     }
                     if (window == null || window.treeNodeId != treeNodeId) {
@@ -104,6 +106,11 @@ public final class InPlaceRows {
                 windows.add(new Window(treeNodeId, firstRow, new long[WINDOW_WORD_COUNT]));
             }
             return windows.getLast();
+        }
+
+        /** Returns the ascending indexes in the file of the rows that do not stay in place. */
+        public int[] listMovedRows() {
+            return movedRowIndexes.stream().toArray();
         }
 
         /** The builder must not be used afterwards. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.source.PartitionReader;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.RowBlockPool;
@@ -77,11 +78,13 @@ final class RunWriter implements AutoCloseable {
             InPlaceRows.Builder inPlaceRows = workspace.getSources(job).isClustered(index)
                     ? new InPlaceRows.Builder(order.getTreeNodeCount())
                     : null;
-            InputChecksum checksum = workspace
-                    .openPartition(job, index)
-                    .streamRows(
-                            inPlaceRows == null ? sorter.getPreferredRowCount() : 0,
-                            block -> sorter.addRows(block, inPlaceRows));
+            PartitionReader reader = workspace.openPartition(job, index);
+            InputChecksum checksum = reader.streamRows(
+                    inPlaceRows == null ? sorter.getPreferredRowCount() : 0,
+                    block -> sorter.addRows(block, inPlaceRows));
+            if (inPlaceRows != null) {
+                reader.attachPayloads(inPlaceRows.listMovedRows(), buffer);
+            }
             members.put(
                     index,
                     new StoredRun.Member(

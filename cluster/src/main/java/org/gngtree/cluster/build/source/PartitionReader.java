@@ -11,11 +11,15 @@ import org.gngtree.core.data.RowBlock;
  */
 public interface PartitionReader {
     /**
-     * Passes all rows to {@code visitor} in order, and returns their checksums.
+     * Passes all rows to {@code visitor} in order, and returns their checksums. The rows of a {@link SourcePlan#isClustered}
+     * partition come without payloads, because few of them are copied.
      *
      * @param preferredRowCount the block size from which {@code visitor} is efficient
      */
     InputChecksum streamRows(int preferredRowCount, Consumer<RowBlock> visitor);
+
+    /** Gives the last rows of {@code block}, which have the ascending {@code rowIndexes}, the payloads that {@link #streamRows} has omitted. */
+    default void attachPayloads(int[] rowIndexes, RowBlock block) {}
 
     /** Passes the rows with the ascending {@code rowIndexes} to {@code visitor}. The partition must be {@link SourcePlan#isClustered}. */
     default void readRows(int[] rowIndexes, Consumer<RowBlock> visitor) {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.query.cache.ShardCache;
@@ -58,19 +59,33 @@ final class RowFileReader implements PartitionReader {
     public InputChecksum streamRows(int preferredRowCount, Consumer<RowBlock> visitor) {
         List<InputChecksum> checksums = new ArrayList<>();
         reportFailure(() -> {
-            long attributeChecksum = streamSelection(selectLiveRows(), preferredRowCount, block -> {
+            streamValues(selectLiveRows(), preferredRowCount, block -> {
                 checksums.add(chunks.sumRows(block));
                 visitor.accept(block);
             });
-            checksums.add(new InputChecksum(0, 0, attributeChecksum));
+            checksums.add(new InputChecksum(0, 0, computeAttributeChecksum()));
         });
         return checksums.stream().reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
     }
 
     @Override
+    public void attachPayloads(int[] rowIndexes, RowBlock block) {
+        if (rowIndexes.length > 0 && hasPayloads()) {
+            int firstRow = block.getRowCount() - rowIndexes.length;
+            RowBlock payloads =
+                    new PayloadBuffer(Arrays.copyOfRange(block.getIds(), firstRow, block.getRowCount())).getRows();
+            reportFailure(() -> loadPayloads(locateRows(rowIndexes), payloads));
+            files.node().scheduler().runWork(WORK_CLASS, () -> {
+                block.copyPayloads(payloads, 0, firstRow, rowIndexes.length);
+                return true;
+            });
+        }
+    }
+
+    @Override
     public void readRows(int[] rowIndexes, Consumer<RowBlock> visitor) {
         if (rowIndexes.length > 0) {
-            reportFailure(() -> streamSelection(selectRows(rowIndexes), 0, visitor));
+            reportFailure(() -> streamWithPayloads(loadIds(locateRows(rowIndexes)), visitor));
         }
     }
 
@@ -106,12 +121,16 @@ final class RowFileReader implements PartitionReader {
         });
     }
 
-    private Selection selectRows(int[] liveIndexes) {
-        DeadRows dead = deadRows;
-        if (dead == null) {
+    private DeadRows getDeadRows() {
+        if (deadRows == null) {
             selectLiveRows();
-            return selectRows(liveIndexes);
         }
+        return Objects.requireNonNull(deadRows);
+    }
+
+    /** Returns the row indexes in the shard of live rows of the slice. */
+    private int[] locateRows(int[] liveIndexes) {
+        DeadRows dead = getDeadRows();
         int[] rows = new int[liveIndexes.length];
         for (int index = 0, deadCount = 0; index < rows.length; index++) {
             while (deadCount < dead.indexes.length && dead.indexes[deadCount] <= liveIndexes[index] + deadCount) {
@@ -119,7 +138,7 @@ final class RowFileReader implements PartitionReader {
             }
             rows[index] = slice.firstRow() + liveIndexes[index] + deadCount;
         }
-        return loadIds(rows);
+        return rows;
     }
 
     private Selection loadIds(int[] rows) {
@@ -144,23 +163,38 @@ final class RowFileReader implements PartitionReader {
         return new Selection(rows, ids);
     }
 
-    /** Returns the checksum of the attributes. */
-    private long streamSelection(Selection selection, int preferredRowCount, Consumer<RowBlock> visitor) {
-        if (input.columns().isEmpty()
-                || !version.manifest()
-                        .getSummary(slice.shardIndex())
-                        .getFormat()
-                        .hasColumns()) {
-            streamValues(selection, preferredRowCount, visitor);
-            return 0;
-        }
-        PayloadBuffer payloads = new PayloadBuffer(selection.ids);
-        long checksum = loadPayloads(selection.rows, payloads.getRows());
-        streamValues(selection, preferredRowCount, payloads.attachBefore(visitor));
-        return checksum;
+    private boolean hasPayloads() {
+        return !input.columns().isEmpty()
+                && version.manifest().getSummary(slice.shardIndex()).getFormat().hasColumns();
     }
 
-    /** The lease ends before the frames are decoded, because queries may wait for it while background work waits for them. */
+    /** The slices of a shard are used or replaced together, so the first one contributes the checksum of all, and each subtracts its dead rows. */
+    private long computeAttributeChecksum() {
+        if (!hasPayloads()) {
+            return 0;
+        }
+        long checksum = slice.firstRow() == 0
+                ? version.manifest().getSummary(slice.shardIndex()).getAttributeChecksum()
+                : 0;
+        int[] rows = Arrays.stream(getDeadRows().indexes)
+                .map(index -> slice.firstRow() + index)
+                .toArray();
+        return rows.length == 0
+                ? checksum
+                : checksum - loadPayloads(rows, new PayloadBuffer(loadIds(rows).ids).getRows());
+    }
+
+    private void streamWithPayloads(Selection selection, Consumer<RowBlock> visitor) {
+        if (hasPayloads()) {
+            PayloadBuffer payloads = new PayloadBuffer(selection.ids);
+            loadPayloads(selection.rows, payloads.getRows());
+            streamValues(selection, 0, payloads.attachBefore(visitor));
+        } else {
+            streamValues(selection, 0, visitor);
+        }
+    }
+
+    /** Returns the checksum of the attributes. The lease ends before the frames are decoded, because queries may wait for it while background work waits for them. */
     private long loadPayloads(int[] rows, RowBlock destination) {
         ShardAttributes attributes;
         try (ShardCache.Lease lease =
