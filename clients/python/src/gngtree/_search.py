@@ -21,8 +21,8 @@ _MAX_QUERY_OVERHEAD_BYTES = 128
 
 _MAX_RESTART_COUNT = 3
 
-# Overlaps the client's encoding and decoding with the searches, and the slowest worker of one batch with the next.
-_CONCURRENT_BATCH_COUNT = 6
+# Sends a whole print at once, so that each worker scans its codes once for all batches.
+_CONCURRENT_BATCH_COUNT = 12
 
 # The other batches wait for the first one, which selects their version.
 _FIRST_BATCH_SIZE = 8

@@ -31,7 +31,11 @@ final class QueryScenario {
     private final EventLoop loop = new EventLoop(1, null);
 
     QueryScenario(int workerCount) {
-        ClusterSettings settings = ClusterSettings.createDefault(List.of("coordinator-0"), workerCount, 1L << 30);
+        this(ClusterSettings.createDefault(List.of("coordinator-0"), workerCount, 1L << 30));
+    }
+
+    QueryScenario(ClusterSettings settings) {
+        int workerCount = settings.initialWorkerCount();
         ClusterShape shape =
                 new ClusterShape(1, workerCount, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
         cluster = new SimulatedCluster(loop, shape, NodeFactory.PRODUCTION);
@@ -68,10 +72,13 @@ final class QueryScenario {
 
     /** Runs {@code importer}, which fills {@link #DATASET}, builds a version, and then runs {@code checks}. */
     void runChecks(Runnable importer, Runnable checks) {
+        runChecks(importer, new BuildRequest(null, null, null), checks);
+    }
+
+    void runChecks(Runnable importer, BuildRequest request, Runnable checks) {
         AtomicBoolean isComplete = new AtomicBoolean();
         CompletableFuture<Void> scenario = client.startTask(() -> {
             importer.run();
-            BuildRequest request = new BuildRequest(null, null, null);
             long buildId = client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "build"))
                     .id();
             while (client.callWithRetries("poll", api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {

@@ -19,6 +19,9 @@ public record SearchRequest(
         RowFilter filter,
         int batchQueryCount,
         List<ShardQuery> shardQueries) {
+    /** The batches of a print have more queries, and a latent of 40 probes has fewer. */
+    public static final int LARGE_BATCH_QUERY_COUNT = 64;
+
     public SearchRequest(SnapshotKey snapshot, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {
         this(snapshot, requestId, timeoutNanos, RowFilter.All.ROWS, shardQueries.size(), shardQueries);
     }

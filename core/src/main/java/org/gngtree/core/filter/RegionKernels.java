@@ -14,6 +14,13 @@ interface RegionKernels {
     /** Estimates the squared distance from {@code vector} to the row at {@code values[offset]}. */
     double estimateSquaredDistance(float[] vector, float[] values, int offset);
 
+    /**
+     * For the difference of each of the row-major {@code centres} from {@code origin}, estimates its squared length and its dot product
+     * with {@code normal}. The error of a product is relative to the product of the two lengths.
+     */
+    void estimateDifferences(
+            double[] origin, double[] normal, float[] centres, double[] squaredLengths, double[] products);
+
     /** Estimates the squared distance from {@code vector} to the nearest point of a box. */
     double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper);
 

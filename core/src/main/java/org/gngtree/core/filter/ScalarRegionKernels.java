@@ -1,10 +1,36 @@
 package org.gngtree.core.filter;
 
+import java.util.Arrays;
+
 /** The region kernels without the Vector API. {@link SimdRegionKernels} uses the static methods for its loop tails. */
 final class ScalarRegionKernels implements RegionKernels {
     @Override
     public double estimateSquaredDistance(float[] vector, float[] values, int offset) {
         return ReferenceDistance.computeSquaredDistance(vector, values, offset);
+    }
+
+    @Override
+    public void estimateDifferences(
+            double[] origin, double[] normal, float[] centres, double[] squaredLengths, double[] products) {
+        Arrays.fill(squaredLengths, 0);
+        Arrays.fill(products, 0);
+        addDifferencesFrom(0, origin, normal, centres, squaredLengths, products);
+    }
+
+    static void addDifferencesFrom(
+            int firstAxis,
+            double[] origin,
+            double[] normal,
+            float[] centres,
+            double[] squaredLengths,
+            double[] products) {
+        for (int axis = firstAxis; axis < origin.length; axis++) {
+            for (int centre = 0; centre < products.length; centre++) {
+                double difference = centres[centre * origin.length + axis] - origin[axis];
+                squaredLengths[centre] += difference * difference;
+                products[centre] += difference * normal[axis];
+            }
+        }
     }
 
     @Override

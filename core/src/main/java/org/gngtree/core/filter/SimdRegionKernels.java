@@ -29,6 +29,25 @@ final class SimdRegionKernels implements RegionKernels {
     }
 
     @Override
+    public void estimateDifferences(
+            double[] origin, double[] normal, float[] centres, double[] squaredLengths, double[] products) {
+        int vectorEnd = DOUBLES.loopBound(origin.length);
+        for (int centre = 0; centre < products.length; centre++) {
+            DoubleVector squareSums = DoubleVector.zero(DOUBLES);
+            DoubleVector productSums = squareSums;
+            for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
+                DoubleVector differences = loadDoubles(centres, centre * origin.length + axis)
+                        .sub(DoubleVector.fromArray(DOUBLES, origin, axis));
+                squareSums = differences.fma(differences, squareSums);
+                productSums = differences.fma(DoubleVector.fromArray(DOUBLES, normal, axis), productSums);
+            }
+            squaredLengths[centre] = squareSums.reduceLanes(VectorOperators.ADD);
+            products[centre] = productSums.reduceLanes(VectorOperators.ADD);
+        }
+        ScalarRegionKernels.addDifferencesFrom(vectorEnd, origin, normal, centres, squaredLengths, products);
+    }
+
+    @Override
     public double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper) {
         DoubleVector sums = DoubleVector.zero(DOUBLES);
         int axis = 0;

@@ -7,25 +7,18 @@ import java.util.Arrays;
  * the assignment, so every non-negative combination of a child's and its ancestors' planes is a {@link Halfspace} that
  * contains the child's rows. Immutable.
  *
- * <p>The weights come from a few steps of Haugazeau's projection onto the child's cell, on the distances between the
- * centres. They only make the bound tight: the normal and the offset are summed explicitly, and hold for any weights.
+ * <p>The weights come from Hildreth's coordinate ascent over the parent's half-space and a child's planes with the few nearest
+ * centres, on the distances between the centres. They only make the bound tight, which holds for any weights. See journal/prints-at-scale.md.
  */
 public final class SplitPlanes {
-    /** journal/search-speed.md compares one step with four. */
-    private static final int MAX_STEP_COUNT = 4;
-
-    /** Further steps seldom multiply the squared distance by more than this, so a smaller bound is left as it is. */
+    /** Sixteen planes in three sweeps would exclude only 5% more rows. */
+    private static final int PLANE_COUNT = 4;
+    /** Further planes seldom multiply the squared distance by more than this. */
     private static final double MAX_EXPECTED_GROWTH = 4;
-
     /** Rounds a difference of two estimates, and a short sum of products, toward the safe side. */
     private static final double MARGIN = 4 * RegionKernels.RELATIVE_ERROR;
-
-    /** Normals at a smaller squared sine are treated as parallel. */
-    private static final double MIN_SQUARED_SINE = 0x1p-20;
-
-    /** With smaller weights, the squares of a normal's elements could underflow. */
-    private static final double MIN_WEIGHT = 0x1p-100;
-
+    /** Exceeds what underflow can remove from the squared length of a normal. Distinct float32 vectors are much farther apart. */
+    private static final double MIN_SQUARED_LENGTH = 0x1p-500;
     /** With longer terms, the squared length of a normal could overflow. */
     private static final double MAX_TERM_LENGTH_SUM = 0x1p300;
 
@@ -54,7 +47,10 @@ public final class SplitPlanes {
         for (int child = 0; child < childCount; child++) {
             assignmentErrors[child] = relativeError * radii[child] * radii[child];
             float[] centre = Arrays.copyOfRange(centres, child * dimension, (child + 1) * dimension);
-            System.arraycopy(measureCentres(centre), 0, separations, getRowOffset(child), child + 1);
+            for (int other = 0; other < child; other++) {
+                separations[getRowOffset(child) + other] =
+                        RegionKernels.SELECTED.estimateSquaredDistance(centre, centres, other * dimension);
+            }
         }
     }
 
@@ -81,105 +77,138 @@ public final class SplitPlanes {
         return separations[getRowOffset(Math.max(child, sibling)) + Math.min(child, sibling)];
     }
 
-    private void copySeparations(int child, double[] destination) {
-        System.arraycopy(separations, getRowOffset(child), destination, 0, child + 1);
-        for (int other = child + 1, index = getRowOffset(other) + child; other < childCount; index += ++other) {
-            destination[other] = separations[index];
-        }
-    }
-
-    private double[] measureCentres(float[] vector) {
-        double[] distances = new double[childCount];
-        for (int child = 0; child < childCount; child++) {
-            distances[child] = RegionKernels.SELECTED.estimateSquaredDistance(vector, centres, child * dimension);
-        }
-        return distances;
-    }
-
     /** The bounds of the children for one query. Not thread-safe. */
     public final class ChildBounds {
         private final Halfspace parent;
-        private final double[] distances;
-        private final int nearestChild;
+        /** The inverse of the squared length of the parent's normal, or 0 if the parent contains the origin. */
+        private final double inverseParentLength;
+        /** The weight that makes the parent's normal end on its boundary. */
+        private final double initialParentWeight;
+        /** The squared distance of each centre from the origin. */
+        private final double[] distances = new double[childCount];
+        /** The dot product of the parent's normal with each centre's difference from the origin. */
+        private final double[] products = new double[childCount];
+        /** The centres that are nearest to the end of the weighted parent's normal, nearest first. Missing ones are centre 0. */
+        private final int[] siblings = new int[PLANE_COUNT];
 
-        /** For each centre, minus twice its dot product with the parent's normal, plus a constant. */
-        private final double[] parentShifts = new double[childCount];
+        private final double[] siblingSeparations = new double[PLANE_COUNT * PLANE_COUNT];
+        private final double maxSiblingDistance;
 
-        private final double[] shifts = new double[childCount];
-        private final double[] childSeparations = new double[childCount];
-        private final double[] siblingSeparations = new double[childCount];
+        // The results of computeLowerBound.
+        private final double[] weights = new double[PLANE_COUNT];
+        /** For each sibling, the weighted sum of its separations from the nearer ones. */
+        private final double[] siblingSums = new double[PLANE_COUNT];
+
+        private double parentWeight;
+        private double offset;
 
         /** @param parent contains all rows of the node, and has the origin {@code vector} */
         public ChildBounds(float[] vector, Halfspace parent) {
             this.parent = parent;
-            distances = measureCentres(vector);
-            int nearest = 0;
-            for (int child = 1; child < childCount; child++) {
-                nearest = distances[child] < distances[nearest] ? child : nearest;
-            }
-            nearestChild = nearest;
-            if (parent.offset() > 0) {
-                computeParentShifts(vector);
-            }
-        }
-
-        private void computeParentShifts(float[] vector) {
-            float[] point = new float[dimension];
+            inverseParentLength = parent.offset() > 0 ? 1 / parent.squaredLength() : 0;
+            initialParentWeight = parent.offset() * inverseParentLength;
+            double[] origin = new double[dimension];
             for (int axis = 0; axis < dimension; axis++) {
-                point[axis] = (float) (vector[axis] + parent.normal()[axis]);
+                origin[axis] = vector[axis];
             }
-            double[] pointDistances = measureCentres(point);
+            RegionKernels.SELECTED.estimateDifferences(origin, parent.normal(), centres, distances, products);
+            selectSiblings();
+            double maxDistance = 0;
+            for (int first = 0; first < PLANE_COUNT; first++) {
+                maxDistance = Math.max(maxDistance, distances[siblings[first]]);
+                for (int second = 0; second < first; second++) {
+                    siblingSeparations[first * PLANE_COUNT + second] = getSeparation(siblings[first], siblings[second]);
+                }
+            }
+            maxSiblingDistance = maxDistance;
+        }
+
+        private void selectSiblings() {
+            double[] keys = new double[PLANE_COUNT];
             for (int child = 0; child < childCount; child++) {
-                parentShifts[child] = pointDistances[child] - distances[child];
+                double key = distances[child] - 2 * initialParentWeight * products[child];
+                int rank = Math.min(child, PLANE_COUNT - 1);
+                if (rank == child || key < keys[rank]) {
+                    for (; rank > 0 && key < keys[rank - 1]; rank--) {
+                        keys[rank] = keys[rank - 1];
+                        siblings[rank] = siblings[rank - 1];
+                    }
+                    keys[rank] = key;
+                    siblings[rank] = child;
+                }
             }
         }
 
-        /** Returns a lower bound for the rows of {@code child} in constant time, from its plane with the nearest centre. */
+        /** Returns a half-space that contains the rows of {@code child}. */
+        public Halfspace computeHalfspace(int child) {
+            if (computeLowerBound(child) == 0) {
+                return parent;
+            }
+            double[] normal = new double[dimension];
+            for (int axis = 0; axis < dimension; axis++) {
+                normal[axis] = parentWeight * parent.normal()[axis];
+            }
+            double termLengthSum = parentWeight * parent.termLengthSum();
+            for (int rank = 0; rank < PLANE_COUNT; rank++) {
+                if (weights[rank] > 0) {
+                    addPlane(child, siblings[rank], weights[rank], normal);
+                    termLengthSum += weights[rank] * Math.sqrt(getSeparation(child, siblings[rank]));
+                }
+            }
+            return termLengthSum <= MAX_TERM_LENGTH_SUM
+                    ? new Halfspace(normal, sumSquares(normal) + MIN_SQUARED_LENGTH, offset, termLengthSum)
+                    : parent;
+        }
+
+        /**
+         * Returns at most the squared distance of every row of {@code child}, in a time that is independent of the dimension. The squared
+         * length of the combined normal is expanded into the estimates, so its margin is relative to the square of all terms' lengths.
+         * A sum that overflows gives the bound 0.
+         */
         public double computeLowerBound(int child) {
-            double offset = computeOffset(child, nearestChild);
-            double separation = getSeparation(child, nearestChild);
-            return offset > 0 && separation > 0 ? offset * offset / separation * (1 - MARGIN) : 0;
+            parentWeight = initialParentWeight;
+            Arrays.fill(siblingSums, 0);
+            double weightSum = 0;
+            double separationSum = 0;
+            double productSum = 0;
+            double offsetSum = 0;
+            double crossSum = 0;
+            for (int rank = 0; rank < PLANE_COUNT; rank++) {
+                int sibling = siblings[rank];
+                double separation = getSeparation(child, sibling);
+                double product = products[child] - products[sibling];
+                double planeOffset = computeOffset(child, sibling);
+                double violation = planeOffset
+                        - parentWeight * product
+                        - (weightSum * separation + separationSum - siblingSums[rank]) / 2;
+                double weight = clampAtZero(violation) * (separation > 0 ? 1 / separation : 0);
+                weights[rank] = weight;
+                weightSum += weight;
+                separationSum += weight * separation;
+                productSum += weight * product;
+                offsetSum += weight * planeOffset;
+                crossSum += weight * siblingSums[rank];
+                for (int later = rank + 1; later < PLANE_COUNT; later++) {
+                    siblingSums[later] += weight * siblingSeparations[later * PLANE_COUNT + rank];
+                }
+                parentWeight = clampAtZero(initialParentWeight - productSum * inverseParentLength);
+            }
+            double parentLength = parentWeight * parent.termLengthSum();
+            double squaredTermLengths =
+                    parentLength * parentLength + 4 * weightSum * (weightSum * (distances[child] + maxSiblingDistance));
+            double squaredLength = parentWeight * (parentWeight * parent.squaredLength() + 2 * productSum)
+                    + weightSum * separationSum
+                    - crossSum
+                    + 2 * MARGIN * squaredTermLengths
+                    + MIN_SQUARED_LENGTH;
+            offset = parentWeight * parent.offset() * (1 - MARGIN) + offsetSum;
+            double bound = offset * (offset / squaredLength) * (1 - MARGIN);
+            return offset > 0 && bound < Double.POSITIVE_INFINITY ? bound : 0;
         }
 
-        /** Returns a half-space that contains the rows of {@code child}. It stops improving at the squared distance {@code limit}. */
-        public Halfspace computeHalfspace(int child, double limit) {
-            System.arraycopy(parentShifts, 0, shifts, 0, childCount);
-            copySeparations(child, childSeparations);
-            double[] normal = parent.normal().clone();
-            double squaredLength = parent.squaredLength();
-            double offset = parent.offset();
-            double termLengthSum = parent.termLengthSum();
-            for (int step = 0; step < MAX_STEP_COUNT && squaredLength <= limit; step++) {
-                int sibling = findMostViolatedPlane(child);
-                if (sibling < 0) {
-                    break;
-                }
-                double separation = getSeparation(child, sibling);
-                double planeOffset = computeOffset(child, sibling);
-                double product = (shifts[sibling] - shifts[child]) / 2;
-                double determinant = squaredLength * separation - product * product;
-                double keptWeight = (offset * separation - planeOffset * product) / determinant;
-                double planeWeight = (planeOffset * squaredLength - offset * product) / determinant;
-                if (!(determinant > MIN_SQUARED_SINE * squaredLength * separation && keptWeight >= 0)) {
-                    keptWeight = 0;
-                    planeWeight = planeOffset / separation;
-                }
-                double newOffset = keptWeight * offset * (1 - MARGIN)
-                        + planeWeight * (planeOffset - Math.abs(planeOffset) * MARGIN);
-                double newTermLengthSum = keptWeight * termLengthSum + planeWeight * Math.sqrt(separation);
-                if (!(planeWeight >= MIN_WEIGHT && newTermLengthSum <= MAX_TERM_LENGTH_SUM && newOffset > offset)) {
-                    break;
-                }
-                addPlane(child, sibling, keptWeight, planeWeight, normal);
-                termLengthSum = newTermLengthSum;
-                offset = newOffset;
-                // The normal ends on the boundary of the half-space, so these are equal up to rounding.
-                squaredLength = offset;
-                if (!isWorthRefining(squaredLength, limit)) {
-                    break;
-                }
-            }
-            return new Halfspace(normal, sumSquares(normal), offset, termLengthSum);
+        /** Has no branch, which would be unpredictable. */
+        private static double clampAtZero(double value) {
+            return (value + Math.abs(value)) / 2;
         }
 
         private static double sumSquares(double[] values) {
@@ -190,32 +219,10 @@ public final class SplitPlanes {
             return sum;
         }
 
-        /** Returns the sibling whose plane is farthest beyond the end of the normal, or -1 if that point is in the cell. */
-        private int findMostViolatedPlane(int child) {
-            double childDistance = distances[child] + shifts[child] - 2 * assignmentErrors[child];
-            double maxViolation = 0;
-            int farthest = -1;
-            for (int sibling = 0; sibling < childCount; sibling++) {
-                double excess = childDistance - distances[sibling] - shifts[sibling];
-                double separation = childSeparations[sibling];
-                if (excess * Math.abs(excess) > maxViolation * separation && separation > 0) {
-                    maxViolation = excess * excess / separation;
-                    farthest = sibling;
-                }
-            }
-            return farthest;
-        }
-
-        private void addPlane(int child, int sibling, double keptWeight, double planeWeight, double[] normal) {
+        private void addPlane(int child, int sibling, double weight, double[] normal) {
             for (int axis = 0; axis < dimension; axis++) {
-                normal[axis] = keptWeight * normal[axis]
-                        + planeWeight
-                                * ((double) centres[child * dimension + axis] - centres[sibling * dimension + axis]);
-            }
-            copySeparations(sibling, siblingSeparations);
-            for (int other = 0; other < childCount; other++) {
-                shifts[other] = keptWeight * shifts[other]
-                        + planeWeight * (childSeparations[other] - siblingSeparations[other]);
+                normal[axis] +=
+                        weight * ((double) centres[child * dimension + axis] - centres[sibling * dimension + axis]);
             }
         }
 

@@ -28,8 +28,7 @@ final class QueryScanState {
     private final @Nullable BoxFilter boxFilter;
     private boolean isCancelled;
 
-    /** @param isBatched whether the scan has so many tasks that they share most subtrees */
-    QueryScanState(ScopedQuery task, int maxCandidateCount, CellStore cells, boolean isBatched) {
+    QueryScanState(ScopedQuery task, int maxCandidateCount, CellStore cells) {
         this.cells = cells;
         for (ShardIndex shard : task.shards()) {
             task.query().checkDimension(shard.getDimension());
@@ -37,7 +36,7 @@ final class QueryScanState {
         this.task = task;
         shape = QueryShape.of(task.query());
         candidates = new CandidateSet(task, maxCandidateCount);
-        planner = new VisitPlanner(task, isBatched);
+        planner = new VisitPlanner(task);
         probe = shape.createProbe();
         boxFilter = shape instanceof QueryShape.Box query ? new BoxFilter(query.box()) : null;
     }

@@ -3,7 +3,6 @@ package org.gngtree.core.search;
 import java.util.BitSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.Predicate;
 import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.filter.SplitPlanes;
 import org.jspecify.annotations.Nullable;
@@ -15,53 +14,40 @@ import org.jspecify.annotations.Nullable;
 final class RouteCursor {
     private final QueryShape shape;
     private final BitSet shards;
-    private final Queue<Entry> entries = new PriorityQueue<>();
+    private final Queue<Match> entries = new PriorityQueue<>();
 
     /** @param shards the shards whose subtrees are yielded; the caller may clear bits between calls */
     RouteCursor(@Nullable RouteNode root, QueryShape shape, BitSet shards) {
         this.shape = shape;
         this.shards = shards;
         if (root != null) {
-            entries.add(new Entry(0, root, Halfspace.createUnbounded(shape.getCentre().length), null));
+            entries.add(new Match(0, root, Halfspace.createUnbounded(shape.getCentre().length), null));
         }
     }
 
     /** Returns the next subtree that can hold a row within {@code limit}, which must not increase, or null. */
     @Nullable
     Match findNextSubtree(double limit) {
-        return findNextSubtree(limit, _ -> false);
+        return findNextNode(limit, 0);
     }
 
-    /** Like {@link #findNextSubtree(double)}, but tests a subtree that {@code isCheap} only by its plane with the nearest centre. */
-    @Nullable
-    Match findNextSubtree(double limit, Predicate<RouteNode> isCheap) {
-        return findNextMatch(limit, 0, isCheap);
-    }
-
-    /** Like {@link #findNextSubtree(double)}, but yields an inner node with at most {@code maxShardCount} shards instead of its subtrees. */
+    /** Like {@link #findNextSubtree}, but yields an inner node with at most {@code maxShardCount} shards instead of its subtrees. */
     @Nullable
     Match findNextNode(double limit, int maxShardCount) {
-        return findNextMatch(limit, maxShardCount, _ -> false);
-    }
-
-    private @Nullable Match findNextMatch(double limit, int maxShardCount, Predicate<RouteNode> isCheap) {
-        for (Entry entry = entries.poll(); entry != null && entry.lowerBound <= limit; entry = entries.poll()) {
+        for (Match entry = entries.poll(); entry != null && entry.lowerBound <= limit; entry = entries.poll()) {
             RouteNode node = entry.node;
             if (!node.overlapsShards(shards)) {
                 continue;
             }
-            Halfspace halfspace = entry.siblings == null || (node.children().isEmpty() && isCheap.test(node))
-                    ? entry.parentHalfspace
-                    : entry.siblings.computeHalfspace(node.childIndex(), shape.getSquaredExtent(limit));
-            double lowerBound = Math.max(entry.lowerBound, shape.measureHalfspace(halfspace));
-            if (lowerBound > limit) {
+            // The entry's bound already is the distance of a ball from the half-space.
+            if (shape instanceof QueryShape.Box && shape.measureHalfspace(entry.computeHalfspace()) > limit) {
                 continue;
             }
             if (node.children().isEmpty() || node.shards().length <= maxShardCount) {
-                return new Match(node, lowerBound, halfspace);
+                return entry;
             }
             if (node.isRegionWithin(shape, limit)) {
-                enqueueChildren(node, halfspace, lowerBound, limit);
+                enqueueChildren(node, entry.computeHalfspace(), entry.lowerBound, limit);
             }
         }
         return null;
@@ -71,12 +57,15 @@ final class RouteCursor {
         SplitPlanes planes = node.planes();
         SplitPlanes.ChildBounds bounds = planes == null ? null : planes.new ChildBounds(shape.getCentre(), halfspace);
         for (RouteNode child : node.children()) {
+            if (!child.overlapsShards(shards)) {
+                continue;
+            }
             double planeBound = bounds == null ? 0 : bounds.computeLowerBound(child.childIndex());
-            if (planeBound <= shape.getSquaredExtent(limit) && child.overlapsShards(shards)) {
+            if (planeBound <= shape.getSquaredExtent(limit)) {
                 // The extent of a box never shrinks, so a half-space that stays far within it is of no use.
                 boolean isBall = shape instanceof QueryShape.Ball;
                 boolean needsPlanes = isBall || SplitPlanes.isWorthRefining(planeBound, shape.getSquaredExtent(limit));
-                entries.add(new Entry(
+                entries.add(new Match(
                         isBall ? Math.max(lowerBound, planeBound) : lowerBound,
                         child,
                         halfspace,
@@ -85,19 +74,25 @@ final class RouteCursor {
         }
     }
 
-    /** A node, a lower bound of the distance of its rows, and a half-space that contains them. */
-    record Match(RouteNode node, double lowerBound, Halfspace halfspace) {
+    /**
+     * A node, and a lower bound of the distance of its rows.
+     *
+     * @param siblings null if the node keeps its parent's half-space
+     */
+    record Match(
+            double lowerBound, RouteNode node, Halfspace parentHalfspace, SplitPlanes.@Nullable ChildBounds siblings)
+            implements Comparable<Match> {
         int getShard() {
             return node.shards()[0];
         }
-    }
 
-    /** @param siblings null if the node keeps its parent's half-space */
-    private record Entry(
-            double lowerBound, RouteNode node, Halfspace parentHalfspace, SplitPlanes.@Nullable ChildBounds siblings)
-            implements Comparable<Entry> {
+        /** Returns a half-space that contains the node's rows. */
+        Halfspace computeHalfspace() {
+            return siblings == null ? parentHalfspace : siblings.computeHalfspace(node.childIndex());
+        }
+
         @Override
-        public int compareTo(Entry other) {
+        public int compareTo(Match other) {
             return Double.compare(lowerBound, other.lowerBound);
         }
     }

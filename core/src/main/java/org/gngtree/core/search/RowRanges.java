@@ -23,11 +23,8 @@ final class RowRanges {
     private double[] lowerBounds = new double[INITIAL_CAPACITY];
     private int rangeCount;
 
-    /** Selects the rows of {@code visit} that can be within {@code limit}.
-     *
-     * @param isShared whether many tasks scan the subtree. Its codes are then in the cache, and cost less than its planes.
-     */
-    RowRanges(SubtreeVisit visit, QueryShape shape, double limit, boolean isShared) {
+    /** Selects the rows of {@code visit} that can be within {@code limit}. */
+    RowRanges(SubtreeVisit visit, QueryShape shape, double limit) {
 
         this.visit = visit;
         this.shape = shape;
@@ -37,7 +34,6 @@ final class RowRanges {
         PlaneTree tree = visit.subtree().getPlaneTree();
         // A box reaches so far along an oblique normal that planes exclude little beside the hyperboxes of the leaves.
         if (tree == null
-                || isShared
                 || shape instanceof QueryShape.Box
                 || lowerBound > limit
                 || limit == Double.POSITIVE_INFINITY) {
@@ -52,18 +48,16 @@ final class RowRanges {
         for (int position = 0; position < tree.getChildCount(); position++) {
             int firstRow = tree.getFirstRow(position);
             int endRow = tree.getFirstRow(position + 1);
-            if (!visit.overlapsRows(firstRow, endRow)
-                    || bounds.computeLowerBound(tree.getChildIndex(position)) > limit) {
+            if (!visit.overlapsRows(firstRow, endRow)) {
                 continue;
             }
-            Halfspace halfspace = bounds.computeHalfspace(tree.getChildIndex(position), limit);
-            double lowerBound = Math.max(parentBound, shape.measureHalfspace(halfspace));
+            double lowerBound = Math.max(parentBound, bounds.computeLowerBound(tree.getChildIndex(position)));
             if (lowerBound <= limit) {
                 PlaneTree child = tree.getChild(position);
                 if (child == null) {
                     addRange(firstRow, endRow, lowerBound);
                 } else {
-                    addChildren(child, halfspace, lowerBound, limit);
+                    addChildren(child, bounds.computeHalfspace(tree.getChildIndex(position)), lowerBound, limit);
                 }
             }
         }

@@ -16,7 +16,9 @@ import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.codes.SegmentScanner;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.BoxBounds;
+import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.filter.QueryCells;
+import org.gngtree.core.filter.SplitPlanes;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.kernel.Kernels;
@@ -105,10 +107,13 @@ final class SearchWarmUp {
         float[] vector = drawVector(0, false);
         QueryCells point = new QueryCells(DIMENSION);
         point.encodeQuery(new Hyperbox(vector, vector), subtree.getRoot().box(), subtree.getGrid());
+        SplitPlanes planes = new SplitPlanes(drawVector(0, false), new double[1]);
+        Halfspace unbounded = Halfspace.createUnbounded(DIMENSION);
         double sum = 0;
         for (int call = 0; call < KERNEL_CALL_COUNT; call++) {
             sum += BoxBounds.computeLowerBound(subtree.getRoot().box(), vector, sum)
-                    + Long.bitCount(segment.getLeafBoxes().selectIntersecting(point, 0, call));
+                    + Long.bitCount(segment.getLeafBoxes().selectIntersecting(point, 0, call))
+                    + planes.new ChildBounds(vector, unbounded).computeLowerBound(0);
         }
     }
 

@@ -33,6 +33,10 @@ public final class ShardRouter {
         return totalRowCount;
     }
 
+    public int getShardCount() {
+        return rowCounts.length;
+    }
+
     public long countRows(BitSet shards) {
         long rowCount = 0;
         for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
@@ -47,16 +51,17 @@ public final class ShardRouter {
 
     /** Returns the shards to search first for the bound of a kNN query: the nearest that hold k rows. Other queries need none. */
     public BitSet selectSeedShards(Query query) {
-        return selectNearestShards(query, new BitSet(), query instanceof Query.Knn knn ? knn.k() : 0);
+        return selectNearestShards(
+                query, new BitSet(), query instanceof Query.Knn knn ? knn.k() : 0, Double.POSITIVE_INFINITY);
     }
 
-    /** Returns the nearest shards outside {@code searchedShards}, until they hold {@code minRowCount} rows or none is left. */
-    public BitSet selectNearestShards(Query query, BitSet searchedShards, long minRowCount) {
+    /** Returns the nearest shards outside {@code searchedShards}, until they hold {@code minRowCount} rows or none is left within the squared distance {@code bound}. */
+    public BitSet selectNearestShards(Query query, BitSet searchedShards, long minRowCount, double bound) {
         BitSet remaining = createComplement(searchedShards);
         RouteCursor cursor = openCursor(query, remaining);
         BitSet selected = new BitSet();
         for (long rowCount = 0; rowCount < minRowCount; ) {
-            RouteCursor.Match match = cursor.findNextSubtree(Double.POSITIVE_INFINITY);
+            RouteCursor.Match match = cursor.findNextSubtree(bound);
             if (match == null) {
                 break;
             }

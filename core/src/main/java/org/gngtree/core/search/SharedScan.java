@@ -30,8 +30,6 @@ public final class SharedScan {
 
     private static final int CANDIDATES_PER_KNN_HIT = 8;
 
-    private static final int MIN_BATCH_TASK_COUNT = 32;
-
     private final List<QueryScanState> searches = new ArrayList<>();
     private final List<RowRequest> requests = new ArrayList<>();
     private final List<QueryScanState> requesters = new ArrayList<>();
@@ -41,11 +39,7 @@ public final class SharedScan {
 
     public SharedScan(List<ScopedQuery> tasks, CellStore cells) {
         for (ScopedQuery task : tasks) {
-            searches.add(new QueryScanState(
-                    task,
-                    getMaxCandidateCount(task.query(), tasks.size()),
-                    cells,
-                    tasks.size() >= MIN_BATCH_TASK_COUNT));
+            searches.add(new QueryScanState(task, getMaxCandidateCount(task.query(), tasks.size()), cells));
         }
     }
 

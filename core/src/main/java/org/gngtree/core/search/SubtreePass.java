@@ -18,9 +18,6 @@ import org.gngtree.core.shard.SegmentSpan;
 
 /** Scans one subtree in row order for all tasks that visit it, so that they share each pass over its codes. */
 public final class SubtreePass {
-    /** With so many tasks, each pays only a small part of the cache misses. */
-    private static final int MIN_SHARED_TASK_COUNT = 8;
-
     private final IndexSubtree subtree;
 
     private final List<QueryScanState> searches = new ArrayList<>();
@@ -63,8 +60,7 @@ public final class SubtreePass {
             // The planes are tested only now, with the limits that the earlier subtrees of the pass have lowered.
             List<VisitScanner> scanners = new ArrayList<>(visits.size());
             for (int index = 0; index < visits.size(); index++) {
-                scanners.add(new VisitScanner(
-                        searches.get(index), visits.get(index), visits.size() >= MIN_SHARED_TASK_COUNT));
+                scanners.add(new VisitScanner(searches.get(index), visits.get(index)));
             }
             scanSpan(subtree.getSpan(), scanners);
         } else {

@@ -22,9 +22,9 @@ final class VisitPlanner {
     private boolean isStarted;
     private boolean isExhausted;
 
-    VisitPlanner(ScopedQuery task, boolean isBatched) {
+    VisitPlanner(ScopedQuery task) {
         this.task = task;
-        queue = VisitQueue.open(task, isBatched);
+        queue = VisitQueue.open(task);
     }
 
     /** Returns the visits of the next pass, or none if no row within {@code limit} is left. */

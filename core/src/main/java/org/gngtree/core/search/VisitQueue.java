@@ -5,47 +5,37 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.shard.IndexSubtree;
 import org.jspecify.annotations.Nullable;
 
 /** The subtrees of one task, roughly nearest first. Not thread-safe. */
 interface VisitQueue {
-    /** In a batch, the block boxes of fewer rows cost less than combining the planes of their subtree. */
-    int MIN_REFINED_ROW_COUNT = 65_536;
-
     /** Returns the next subtree, or null. It may omit those with no row within {@code limit}, which must not increase. */
     @Nullable
     SubtreeVisit findNextVisit(double limit);
 
-    static VisitQueue open(ScopedQuery task, boolean isBatched) {
+    static VisitQueue open(ScopedQuery task) {
         ScopedQuery.Route route = task.route();
-        return route == null ? rankByCentre(task) : descendUpperTree(task, route, isBatched);
+        return route == null ? rankByCentre(task) : descendUpperTree(task, route);
     }
 
-    private static VisitQueue descendUpperTree(ScopedQuery task, ScopedQuery.Route route, boolean isBatched) {
+    private static VisitQueue descendUpperTree(ScopedQuery task, ScopedQuery.Route route) {
         RouteCursor cursor = route.router().openCursor(task.query(), route.shardIndexes());
         int[] shardIndexes = route.shardIndexes().stream().toArray();
-        Predicate<RouteNode> isCheap = node -> isBatched
-                && task.shards()
-                                .get(Arrays.binarySearch(shardIndexes, node.shards()[0]))
-                                .getSubtrees()
-                                .get(node.subtreeIndex())
-                                .getRoot()
-                                .rowCount()
-                        < MIN_REFINED_ROW_COUNT;
         return limit -> {
-            RouteCursor.Match match = cursor.findNextSubtree(limit, isCheap);
+            RouteCursor.Match match = cursor.findNextSubtree(limit);
             if (match == null) {
                 return null;
             }
             int shard = Arrays.binarySearch(shardIndexes, match.getShard());
+            IndexSubtree subtree =
+                    task.shards().get(shard).getSubtrees().get(match.node().subtreeIndex());
             return SubtreeVisit.create(
                     shard,
-                    task.shards().get(shard).getSubtrees().get(match.node().subtreeIndex()),
+                    subtree,
                     match.lowerBound(),
-                    match.halfspace());
+                    subtree.getPlaneTree() == null ? match.parentHalfspace() : match.computeHalfspace());
         };
     }
 

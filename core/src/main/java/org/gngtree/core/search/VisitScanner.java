@@ -35,15 +35,14 @@ final class VisitScanner {
     private int spanFirstRow;
     private int spanEndRow;
 
-    /** See {@link RowRanges#RowRanges} for {@code isShared}. */
-    VisitScanner(QueryScanState search, SubtreeVisit visit, boolean isShared) {
+    VisitScanner(QueryScanState search, SubtreeVisit visit) {
         this.search = search;
         this.visit = visit;
         shape = search.getShape();
         candidates = search.getCandidates();
         subtree = visit.subtree();
         mask = search.findRowMask(visit.shard());
-        ranges = new RowRanges(visit, shape, candidates.getLimit(), isShared);
+        ranges = new RowRanges(visit, shape, candidates.getLimit());
     }
 
     /**

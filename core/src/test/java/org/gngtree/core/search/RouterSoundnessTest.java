@@ -132,7 +132,7 @@ class RouterSoundnessTest {
         double[] radii = new double[splitter.getChildCount()];
         radii[child] = Math.sqrt(ReferenceDistance.computeSquaredDistance(row, centres, child * row.length));
         SplitPlanes.ChildBounds bounds = new SplitPlanes(centres, radii).new ChildBounds(shape.getCentre(), parent);
-        Halfspace halfspace = bounds.computeHalfspace(child, Double.POSITIVE_INFINITY);
+        Halfspace halfspace = bounds.computeHalfspace(child);
         assertThat(bounds.computeLowerBound(child)).isLessThanOrEqualTo(shape.getSquaredExtent(limit));
         assertThat(shape.measureHalfspace(halfspace)).isBetween(0.0, limit);
         return halfspace;

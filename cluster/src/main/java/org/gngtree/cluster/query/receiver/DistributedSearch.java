@@ -12,6 +12,7 @@ import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.query.HitAccumulator;
 import org.gngtree.cluster.query.QueryParser;
 import org.gngtree.cluster.query.SearchMethods;
+import org.gngtree.cluster.query.SearchRequest;
 import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.RequestMemory;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A kNN query searches its nearest shard for a distance bound. While a filter leaves fewer than k hits, it searches ever more of the nearest shards.
+ *   <li>The kNN queries of a large batch lower their bounds in the next nearest shards, if the version has many.
  *   <li>Every query searches the shards that its bound does not exclude.
  *   <li>A range query with too many hits for an interactive reply reserves memory, and fetches them on the bulk connections.
  * </ol>
@@ -38,6 +40,9 @@ final class DistributedSearch {
 
     /** A worker runs this many seed searches of a batch before its other replicas take a share. */
     private static final int SEEDS_PER_REPLICA = 8;
+
+    /** With fewer shards, a further round of seeds would save little of the search. See journal/prints-at-scale.md. */
+    private static final int MIN_REFINING_SHARD_COUNT = 128;
 
     private final Scheduler scheduler;
     private final Deadline deadline;
@@ -124,6 +129,15 @@ final class DistributedSearch {
                 break;
             }
             runStep("seed", widerSeeds, plan);
+        }
+        if (queries.size() >= SearchRequest.LARGE_BATCH_QUERY_COUNT
+                && router.getShardCount() >= MIN_REFINING_SHARD_COUNT) {
+            runStep(
+                    "seed",
+                    queries.stream()
+                            .map(query -> query.createRefiningSeedQuery(router))
+                            .toList(),
+                    plan);
         }
         runStep(
                 "search",

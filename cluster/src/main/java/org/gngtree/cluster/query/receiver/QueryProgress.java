@@ -62,7 +62,16 @@ final class QueryProgress {
         return new ShardQuery(
                 query,
                 getBound(),
-                needsSeeds ? router.selectNearestShards(query, searchedShards, rowCount) : new BitSet());
+                needsSeeds ? router.selectNearestShards(query, searchedShards, rowCount, getBound()) : new BitSet());
+    }
+
+    /** Returns a shard query for the next nearest shards within the bound of a kNN query, whose hits are likely to lower that bound. */
+    ShardQuery createRefiningSeedQuery(ShardRouter router) {
+        double bound = getBound();
+        long rowCount = bound < Double.POSITIVE_INFINITY && query instanceof Query.Knn
+                ? SEED_GROWTH * router.getRowCount() / router.getShardCount()
+                : 0;
+        return new ShardQuery(query, bound, router.selectNearestShards(query, searchedShards, rowCount, bound));
     }
 
     private double getBound() {

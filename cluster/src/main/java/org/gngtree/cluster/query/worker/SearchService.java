@@ -41,8 +41,6 @@ public final class SearchService {
     /** So many of the largest batches can run at the same time. */
     private static final int MIN_CONCURRENT_WAVE_COUNT = 4;
 
-    /** The batches of a print have more queries, and a latent of 40 probes has fewer. */
-    private static final int LARGE_BATCH_QUERY_COUNT = 64;
     /** A smaller part of a large batch ends sooner by itself than with a circular scan. */
     private static final int MIN_SHARING_QUERY_COUNT = 8;
 
@@ -109,7 +107,7 @@ public final class SearchService {
                         ReplyAdmission.getMaxBacklog(purpose),
                         !isInteractive || request.shardQueries().size() > 1);
         boolean isLargeBatch = isInteractive
-                && request.batchQueryCount() >= LARGE_BATCH_QUERY_COUNT
+                && request.batchQueryCount() >= SearchRequest.LARGE_BATCH_QUERY_COUNT
                 && request.shardQueries().size() >= MIN_SHARING_QUERY_COUNT;
         if (isLargeBatch) {
             job.markExpensive();
