@@ -47,6 +47,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [row-prefetch](row-prefetch.md) | Concurrent row reads, and keeping cell files cached |
 | | [processor-shares](processor-shares.md) | Sharing cores among searches and builds, and three causes of collapse |
 | | [row-masks](row-masks.md) | Excluding rows before they can tighten a bound |
+| | [unindexed-rows](unindexed-rows.md) | Finding rows before their build |
 | | [filters](filters.md) | Semantics, gathering the matching codes, and the cost of attributes in builds and uploads |
 | | [index-format-2](index-format-2.md) | One format for attribute frames, streamed subtrees and kept codebooks |
 | | [candidate-lists](candidate-lists.md) | Votes in batches on one snapshot, the binary body, and audit digests |
@@ -86,6 +87,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [identity-at-commit](identity-at-commit.md) | Skipping held files at the commit, instead of acknowledging imports |
 | | [file-identity](file-identity.md) | Content digests, remembered removals and stalled sources |
 | | [small-files](small-files.md) | The cost of a file in a build |
+| | [merged-files](merged-files.md) | One chunk and one record for many small imports |
 | | [import-space](import-space.md) | Admitting and aborting imports by disk space |
 | | [schedule-clock](schedule-clock.md) | Schedules under clock jumps, and the cron syntax |
 | Interfaces | [command-line](command-line.md) | Generators, failover and start-up |

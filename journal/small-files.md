@@ -31,6 +31,6 @@ A file still costs about 0.17 ms of processor time, as much as 40 rows: it is op
 
 ## Not built
 
-- **Merging chunks.** Removing a file, restoring a lost chunk and `--skip-imported` all rely on the chunks of each file.
+- **Merging chunks.** Removing a file, restoring a lost chunk and `--skip-imported` all relied on the chunks of each file. It [was built later](merged-files.md).
 - **Partitions of several chunks.** Neighbouring chunks have different replicas, and a grouping by replicas would have to be stored, because repair changes them.
 - **One unit of work per batch.** It would remove most of the rest, but the state of a partition waits for shared computations, which a unit of work must not do.

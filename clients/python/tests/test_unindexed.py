@@ -22,6 +22,6 @@ def test_rows_are_found_before_their_build(client, new_dataset):
     assert new_dataset.search_box([0], [1], include_unindexed=True).ids.tolist() == [0, 2]
     pages = new_dataset.iterate_box_pages([0], [9], page_size=1, include_unindexed=True)
     assert [page.ids.tolist() for page in pages] == [[0], [1], [2], [3]]
-    assert new_dataset.find_candidates([[3.25]], "label", include_unindexed=True).candidates[0].value == "d"
+    assert new_dataset.find_candidates([[3.25]], "label", include_unindexed=True)[0].value == "d"
     with pytest.raises(ApiError, match="either 'version' or 'include_unindexed'"):
         new_dataset.search([0], 1, version=version, include_unindexed=True)

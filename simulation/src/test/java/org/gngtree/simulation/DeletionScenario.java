@@ -70,6 +70,7 @@ final class DeletionScenario {
     long completeRevision;
 
     private final Map<Long, BuildStatus> buildsByVersion = new HashMap<>();
+    private int chunkRowCount = CHUNK_ROW_COUNT;
     private int keyCount;
     private long lastFileId;
 
@@ -82,6 +83,11 @@ final class DeletionScenario {
         this.scripted = scripted;
         cluster = scripted.cluster;
         client = scripted.client;
+    }
+
+    DeletionScenario setChunkRowCount(int rowCount) {
+        chunkRowCount = rowCount;
+        return this;
     }
 
     static Filter selectPersons(String... persons) {
@@ -109,7 +115,7 @@ final class DeletionScenario {
         long firstId = model.countRows();
         revision++;
         lastFileId++;
-        for (int row = 0; row < chunkCount * CHUNK_ROW_COUNT; row++) {
+        for (int row = 0; row < chunkCount * chunkRowCount; row++) {
             float[] vector = new float[DIMENSION];
             SplittableRandom random = new SplittableRandom(firstId + row);
             IntStream.range(0, DIMENSION).forEach(axis -> vector[axis] = random.nextFloat());
@@ -152,8 +158,8 @@ final class DeletionScenario {
         long importId = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, key))
                 .id();
         IntStream.range(0, chunkCount).forEach(index -> {
-            long[] ids = LongStream.range(0, CHUNK_ROW_COUNT)
-                    .map(row -> firstId + (long) index * CHUNK_ROW_COUNT + row)
+            long[] ids = LongStream.range(0, chunkRowCount)
+                    .map(row -> firstId + (long) index * chunkRowCount + row)
                     .toArray();
             ByteBuffer vectors = Buffers.allocate(ids.length * DIMENSION * Float.BYTES);
             Arrays.stream(ids).forEach(id -> vectors.put(encodeVector(id)));
@@ -391,6 +397,14 @@ final class DeletionScenario {
 
     void destroyFile(String name) {
         cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(name));
+    }
+
+    void forceRecovery(Runnable restoreLog, List<String> absentWorkers) {
+        cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        restoreLog.run();
+        cluster.getLogGroup().forceRecovery();
+        cluster.listNodes(node -> !absentWorkers.contains(node.getName())).forEach(cluster::startNode);
+        scripted.adoptCluster();
     }
 
     Runnable isolateNode(String name) {

@@ -31,7 +31,7 @@ class LostDeletionTest {
         scenario.runWithVersion(() -> {
             Runnable restoreLog = cluster.backUpLog();
             long rowCount = scenario.deletePersons("p3", "scattered").deletedRowCount();
-            forceRecovery(restoreLog, List.of());
+            scenario.forceRecovery(restoreLog, List.of());
 
             for (int attempt = 0; attempt < 300; attempt++) {
                 assertThatThrownBy(this::countHits).isInstanceOf(ApiException.class);
@@ -71,7 +71,7 @@ class LostDeletionTest {
                             .fileName())
                     .replicas();
 
-            forceRecovery(restoreLog, holders);
+            scenario.forceRecovery(restoreLog, holders);
             client.sleep(Duration.ofMinutes(1));
 
             assertThatThrownBy(() ->
@@ -96,7 +96,7 @@ class LostDeletionTest {
             scenario.awaitErasure();
             scenario.deletePersons("p2");
             long rowCount = scenario.getStatus().rowCount();
-            forceRecovery(restoreLog, List.of());
+            scenario.forceRecovery(restoreLog, List.of());
 
             recoverDeletions(true);
             scenario.scripted.convergence.waitUntilResolved(
@@ -138,13 +138,5 @@ class LostDeletionTest {
                 .map(OrphanedFile::ownerId)
                 .distinct()
                 .forEach(ownerId -> client.callWithRetries("purge", api -> api.purgeOrphanedFiles(ownerId)));
-    }
-
-    private void forceRecovery(Runnable restoreLog, List<String> absentWorkers) {
-        cluster.getNodes().forEach(node -> node.getMachine().cutPower());
-        restoreLog.run();
-        cluster.getLogGroup().forceRecovery();
-        cluster.listNodes(node -> !absentWorkers.contains(node.getName())).forEach(cluster::startNode);
-        scenario.scripted.adoptCluster();
     }
 }

@@ -30,12 +30,13 @@ public final class BlobNames {
     }
 
     /**
-     * Returns the name of a file that a compaction writes for the rows from {@code firstId} on. It states their dataset and their first id, so
+     * Returns the name of a file that a compaction or a merge writes. It states the dataset and the id range of its rows, so
      * that a catalog which still lists the replaced chunk can find it.
      */
     public static String getReplacementName(
-            long ownerId, BlobKind kind, int index, String datasetKey, long firstId, long contentHash) {
-        return getPrefix(ownerId, kind, index) + "-" + datasetKey + "-" + firstId + "-" + Long.toHexString(contentHash);
+            long ownerId, BlobKind kind, int index, String datasetKey, long firstId, long lastId, long contentHash) {
+        return getPrefix(ownerId, kind, index) + "-" + datasetKey + "-" + firstId + "-" + lastId + "-"
+                + Long.toHexString(contentHash);
     }
 
     /** Returns the key in the name of an edit file, or of a chunk or column file that a compaction has written. */
@@ -47,6 +48,11 @@ public final class BlobNames {
     /** Returns the first id in a name of {@link #getReplacementName}. */
     public static long getFirstId(String replacementName) {
         return Long.parseLong(replacementName.split("-", -1)[4]);
+    }
+
+    /** Returns the last id in a name of {@link #getReplacementName}. */
+    public static long getLastId(String replacementName) {
+        return Long.parseLong(replacementName.split("-", -1)[5]);
     }
 
     public static String getCodebooksName(long buildId, int fileIndex, long contentHash) {

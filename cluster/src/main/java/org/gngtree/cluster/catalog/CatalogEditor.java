@@ -333,6 +333,7 @@ public final class CatalogEditor {
                 new Dataset.Tombstone(
                         dataset.lastVersionNumber(), dataset.input().lastFileId()));
         dataset.input().files().forEach(this::removeFileBlobs);
+        dataset.input().supersededFiles().forEach(superseded -> removeFileBlobs(superseded.file()));
         dataset.versions().forEach(this::removeVersionBlobs);
         dataset.input().edits().edits().forEach(edit -> removeBlob(edit.fileName()));
     }
@@ -360,7 +361,7 @@ public final class CatalogEditor {
         PartialChunks.findBlob(base, chunkName).ifPresent(partial -> blobs = blobs.minus(partial.name()));
     }
 
-    private void removeFileBlobs(InputFile file) {
+    void removeFileBlobs(InputFile file) {
         file.chunks().forEach(chunk -> chunk.listBlobNames().forEach(this::removeBlob));
     }
 

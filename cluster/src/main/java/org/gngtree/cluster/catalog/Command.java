@@ -36,6 +36,8 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(ErasureCommands.ReplaceChunks.class),
     @JsonSubTypes.Type(ErasureCommands.ReleaseEdits.class),
     @JsonSubTypes.Type(ErasureCommands.ConfirmErasure.class),
+    @JsonSubTypes.Type(MergeCommands.RegroupFiles.class),
+    @JsonSubTypes.Type(MergeCommands.DropSupersededFiles.class),
     @JsonSubTypes.Type(DatasetCommands.SetPin.class),
     @JsonSubTypes.Type(ExportCommands.BeginExport.class),
     @JsonSubTypes.Type(ExportCommands.AddManifestEntries.class),

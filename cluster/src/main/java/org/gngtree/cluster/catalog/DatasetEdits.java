@@ -92,9 +92,30 @@ public record DatasetEdits(
                 pin == null ? pins.minus(id) : pins.plus(id, pin));
     }
 
-    /** Records {@code file} unless it has earlier deletions. */
+    /** Records {@code file} unless it has earlier deletions, or is merged and so has its own records. */
     DatasetEdits withEditedFile(InputFile file) {
-        return editedFiles.containsKey(file.id()) ? this : putFile(EditedFile.fromFile(file));
+        return editedFiles.containsKey(file.id()) || file.merged() != null ? this : putFile(EditedFile.fromFile(file));
+    }
+
+    /** Keeps those of {@code files} held that an import could repeat. They have no row. */
+    DatasetEdits putEmptiedFiles(List<MergedFile> files) {
+        DatasetEdits changed = this;
+        for (MergedFile file : files) {
+            if (!MergedFiles.isAnonymous(file.identity())) {
+                changed = changed.putFile(file.toEditedFile().dropName());
+            }
+        }
+        return changed;
+    }
+
+    DatasetEdits removeFiles(List<Long> fileIds) {
+        return new DatasetEdits(
+                edits,
+                acknowledgedRevision,
+                TreePMap.fromSortedMap(editedFiles).minusAll(fileIds),
+                compactionCount,
+                recoveredOwnerId,
+                exports);
     }
 
     DatasetEdits dropFileName(long fileId) {

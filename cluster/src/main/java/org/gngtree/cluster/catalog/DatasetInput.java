@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -8,7 +9,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.FileIdentity;
@@ -22,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemas up to catalog format 5, the distinct schemas of the imports, oldest first, without {@link RowSchema#NONE}
  * @param removedFiles outlives the chunks of the removed files, so that a repeated import does not restore them
  * @param declaredSchema replaces {@code schemas} at the first commit in catalog format 6; see {@link Dataset#getSchema}
+ * @param supersededFiles in the order of their splits
  */
 public record DatasetInput(
         List<InputFile> files,
@@ -30,29 +35,138 @@ public record DatasetInput(
         List<RowSchema> schemas,
         List<FileIdentity> removedFiles,
         @Nullable DatasetSchema declaredSchema,
-        DatasetEdits edits) {
-
+        DatasetEdits edits,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<MergeCommands.SupersededFile> supersededFiles) {
     /** Catalog format 2 has neither {@code schemas} nor {@code removedFiles}, and format 5 no {@code edits}. */
     public DatasetInput {
         schemas = Objects.requireNonNullElse(schemas, List.of());
         removedFiles = Objects.requireNonNullElse(removedFiles, List.of());
         edits = Objects.requireNonNullElse(edits, DatasetEdits.NONE);
+        supersededFiles = Objects.requireNonNullElse(supersededFiles, List.of());
+    }
+
+    /** Creates an input without superseded files. */
+    public DatasetInput(
+            List<InputFile> files,
+            long nextRowId,
+            long lastFileId,
+            List<RowSchema> schemas,
+            List<FileIdentity> removedFiles,
+            @Nullable DatasetSchema declaredSchema,
+            DatasetEdits edits) {
+        this(files, nextRowId, lastFileId, schemas, removedFiles, declaredSchema, edits, List.of());
     }
 
     /** Returns the present and the removed files in id order. One with deleted rows never counts as removed. */
     public List<FileIdentity> listIdentities() {
+        return listIdentities(_ -> true);
+    }
+
+    /** Like {@link #listIdentities()}, but decodes only the merged files that pass {@code filter}. */
+    List<FileIdentity> listIdentities(Predicate<MergedFiles> filter) {
         SortedMap<Long, FileIdentity> identities = new TreeMap<>();
-        files.forEach(file -> identities.put(file.id(), file.toIdentity()));
+        for (InputFile file : files) {
+            if (file.merged() == null) {
+                identities.put(file.id(), file.toIdentity());
+            } else if (filter.test(file.merged())) {
+                file.decodeMergedFiles()
+                        .forEach(member -> identities.put(member.identity().id(), member.identity()));
+            }
+        }
         removedFiles.forEach(file -> identities.put(file.id(), file));
         edits.editedFiles().forEach((id, file) -> identities.put(id, file.identity()));
         return List.copyOf(identities.values());
     }
 
-    /** Returns the public view of {@link #files}. */
-    public List<ImportedFile> describeFiles() {
-        return files.stream()
-                .map(file -> file.toStatus(edits.editedFiles().get(file.id())))
-                .toList();
+    /** Returns the public view of {@link #files}. {@code deletedIdLoader} returns the ascending ids of a chunk's deletions. */
+    public List<ImportedFile> describeFiles(Function<Chunk, long[]> deletedIdLoader) {
+        List<ImportedFile> described = new ArrayList<>();
+        for (InputFile file : files) {
+            if (file.merged() == null) {
+                described.add(file.toStatus(edits.editedFiles().get(file.id())));
+            } else {
+                long[] deletedIds = deletedIdLoader.apply(file.chunks().getFirst());
+                file.decodeMergedFiles().stream()
+                        .filter(member -> member.storedRowCount() > 0)
+                        .forEach(member -> described.add(member.toStatus(file.hasLabels(), deletedIds)));
+            }
+        }
+        return described;
+    }
+
+    /** Returns the imported files that {@code file} stands for. */
+    public List<MergedFile> listMergedFiles(InputFile file) {
+        return file.merged() != null ? file.decodeMergedFiles() : List.of(toMergedFile(file));
+    }
+
+    private MergedFile toMergedFile(InputFile file) {
+        EditedFile imported =
+                Objects.requireNonNullElseGet(edits.editedFiles().get(file.id()), () -> EditedFile.fromFile(file));
+        return new MergedFile(imported.identity(), imported.firstRowId(), Math.toIntExact(file.countRows()));
+    }
+
+    /** Returns the first id of each imported file in {@code chunk}, and an id after its last row. */
+    public long[] listFileBoundaries(Chunk chunk) {
+        List<MergedFile> members = findFile(chunk.firstId()).orElseThrow().decodeMergedFiles();
+        return members.isEmpty()
+                ? new long[] {chunk.firstId(), chunk.getLastId() + 1}
+                : LongStream.concat(
+                                members.stream().mapToLong(MergedFile::firstRowId),
+                                LongStream.of(members.getLast().findEndRowId()))
+                        .toArray();
+    }
+
+    /** Returns whether no row id lies between the imported rows of {@code first} and {@code second}. */
+    boolean areAdjacent(InputFile first, InputFile second) {
+        return first.id() + first.countFiles() == second.id()
+                && (first.merged() != null
+                                ? first.merged().endRowId()
+                                : toMergedFile(first).findEndRowId())
+                        == (second.merged() != null
+                                ? second.merged().firstRowId()
+                                : toMergedFile(second).firstRowId());
+    }
+
+    /** Returns the record in which the file {@code fileId} shares its chunk with others, if it has a stored row. */
+    public Optional<InputFile> findMergedOwner(long fileId) {
+        return Optional.ofNullable(files.isEmpty() ? null : findFloor(files, InputFile::id, fileId))
+                .filter(file -> file.merged() != null
+                        && file.merged().containsFile(fileId)
+                        && file.decodeMergedFiles()
+                                        .get((int) (fileId - file.id()))
+                                        .storedRowCount()
+                                > 0);
+    }
+
+    /** Returns this input with {@code created} in place of the records from {@code firstFileId} to {@code lastReplacedId}. */
+    DatasetInput replaceFiles(long firstFileId, long lastReplacedId, List<InputFile> created) {
+        return withFiles(Stream.of(
+                        files.stream().takeWhile(file -> file.id() < firstFileId),
+                        created.stream(),
+                        files.stream().dropWhile(file -> file.id() <= lastReplacedId))
+                .flatMap(Function.identity())
+                .toList());
+    }
+
+    /** Returns this input with the chunks that build {@code buildId} has begun with. They lack the edits since they were superseded. */
+    DatasetInput selectLayout(long buildId) {
+        DatasetInput layout = this;
+        for (MergeCommands.SupersededFile superseded : supersededFiles.reversed()) {
+            InputFile file = superseded.file();
+            if (buildId <= superseded.lastBuildId()) {
+                layout = layout.replaceFiles(file.id(), file.id() + file.countFiles() - 1, List.of(file));
+            }
+        }
+        return layout;
+    }
+
+    DatasetInput addSupersededFile(MergeCommands.SupersededFile file) {
+        return withSupersededFiles(
+                Stream.concat(supersededFiles.stream(), Stream.of(file)).toList());
+    }
+
+    DatasetInput withSupersededFiles(List<MergeCommands.SupersededFile> newFiles) {
+        return new DatasetInput(files, nextRowId, lastFileId, schemas, removedFiles, declaredSchema, edits, newFiles);
     }
 
     /** Returns the chunks of the files that build {@code buildId} reads, or would read if it were submitted next, with all deletions. */
@@ -98,26 +212,31 @@ public record DatasetInput(
             allFiles.add(file.toInputFile(++fileId, rowId, firstBuildId));
             rowId += allFiles.getLast().countRows();
         }
-        return new DatasetInput(List.copyOf(allFiles), rowId, fileId, schemas, removedFiles, declaredSchema, edits);
+        return new DatasetInput(
+                List.copyOf(allFiles), rowId, fileId, schemas, removedFiles, declaredSchema, edits, supersededFiles);
     }
 
     /** Hides those of {@code fileIds} that are not removed already from the builds from {@code endBuildId} on. */
     DatasetInput removeFiles(Set<Long> fileIds, long endBuildId) {
         DatasetEdits changed = edits;
         for (long fileId : fileIds) {
+            if (findMergedOwner(fileId).isPresent()) {
+                throw MergeCommands.createMergedError(fileId);
+            }
             changed = changed.dropFileName(fileId);
         }
         return withEdits(changed)
                 .withFiles(files.stream()
-                        .map(file -> fileIds.contains(file.id()) && file.endBuildId() == null
+                        .map(file -> fileIds.contains(file.id()) && file.endBuildId() == null && file.merged() == null
                                 ? file.withEndBuildId(endBuildId)
                                 : file)
                         .toList());
     }
 
     DatasetInput recordRemovals(Set<Long> fileIds) {
-        Stream<FileIdentity> removed =
-                files.stream().filter(file -> fileIds.contains(file.id())).map(InputFile::toRemovalRecord);
+        Stream<FileIdentity> removed = files.stream()
+                .filter(file -> fileIds.contains(file.id()) && file.merged() == null)
+                .map(InputFile::toRemovalRecord);
         return new DatasetInput(
                 files,
                 nextRowId,
@@ -125,13 +244,16 @@ public record DatasetInput(
                 schemas,
                 Stream.concat(removedFiles.stream(), removed).distinct().toList(),
                 declaredSchema,
-                edits);
+                edits,
+                supersededFiles);
     }
 
     /** Returns whether {@code fileId} names a present or removed file. The ids up to {@code numberFloor} have a gap. */
     boolean wasFileIdIssued(long fileId, long numberFloor) {
         return fileId <= lastFileId
-                && (fileId > numberFloor || listIdentities().stream().anyMatch(file -> file.id() == fileId));
+                && (fileId > numberFloor
+                        || listIdentities(merged -> merged.containsFile(fileId)).stream()
+                                .anyMatch(file -> file.id() == fileId));
     }
 
     /** Continues the row ids at {@code minRowId} or later, and the file ids above {@code fileIdFloor}. */
@@ -143,7 +265,8 @@ public record DatasetInput(
                 schemas,
                 removedFiles,
                 declaredSchema,
-                edits);
+                edits,
+                supersededFiles);
     }
 
     /** Forgets the names of the files with deleted rows that have no chunk any longer. */
@@ -163,19 +286,23 @@ public record DatasetInput(
                         .filter(file -> !erasedIds.contains(file.id()))
                         .toList(),
                 declaredSchema,
-                changed);
+                changed,
+                supersededFiles);
     }
 
     DatasetInput withEdits(DatasetEdits newEdits) {
-        return new DatasetInput(files, nextRowId, lastFileId, schemas, removedFiles, declaredSchema, newEdits);
+        return new DatasetInput(
+                files, nextRowId, lastFileId, schemas, removedFiles, declaredSchema, newEdits, supersededFiles);
     }
 
     DatasetInput withFiles(List<InputFile> newFiles) {
-        return new DatasetInput(newFiles, nextRowId, lastFileId, schemas, removedFiles, declaredSchema, edits);
+        return new DatasetInput(
+                newFiles, nextRowId, lastFileId, schemas, removedFiles, declaredSchema, edits, supersededFiles);
     }
 
     DatasetInput withSchemas(List<RowSchema> newSchemas, @Nullable DatasetSchema newDeclaredSchema) {
-        return new DatasetInput(files, nextRowId, lastFileId, newSchemas, removedFiles, newDeclaredSchema, edits);
+        return new DatasetInput(
+                files, nextRowId, lastFileId, newSchemas, removedFiles, newDeclaredSchema, edits, supersededFiles);
     }
 
     Stream<InputFile> streamPresentFiles() {

@@ -39,6 +39,7 @@ final class DatasetRevisions {
         return 2 * input.lastFileId()
                 - input.files().stream()
                         .filter(file -> file.endBuildId() == null)
-                        .count();
+                        .mapToLong(InputFile::countFiles)
+                        .sum();
     }
 }

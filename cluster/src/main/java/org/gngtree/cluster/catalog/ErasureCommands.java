@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.UnaryOperator;
@@ -31,8 +32,9 @@ public final class ErasureCommands {
      *
      * @param successor null if no row remains
      * @param blobs the files of {@code successor}
+     * @param rowCounts the rows of {@code successor} in each imported file of {@code replaced}
      */
-    public record Replacement(Chunk replaced, @Nullable Chunk successor, List<Blob> blobs) {}
+    public record Replacement(Chunk replaced, @Nullable Chunk successor, List<Blob> blobs, List<Integer> rowCounts) {}
 
     /**
      * Replaces chunks, returns their number, and closes the import that owns the new files. It skips a chunk that has changed since it was
@@ -101,11 +103,24 @@ public final class ErasureCommands {
                     files.add(file);
                     continue;
                 }
-                edits = edits.withEditedFile(file);
+                if (file.merged() != null) {
+                    Replacement replacement =
+                            Objects.requireNonNull(applicable.get(file.chunks().getFirst()));
+                    List<MergedFile> members = file.decodeMergedFiles(replacement.rowCounts);
+                    if (replacement.successor == null) {
+                        edits = edits.putEmptiedFiles(members);
+                    } else {
+                        files.add(InputFile.fromMergedFiles(members, replacement.successor, file.firstBuildId()));
+                    }
+                    continue;
+                }
                 List<Chunk> chunks = file.chunks().stream()
                         .flatMap(chunk -> Stream.ofNullable(
                                 applicable.containsKey(chunk) ? applicable.get(chunk).successor : chunk))
                         .toList();
+                if (chunks.stream().mapToLong(Chunk::rowCount).sum() < file.countRows()) {
+                    edits = edits.withEditedFile(file);
+                }
                 if (!chunks.isEmpty()) {
                     files.add(file.withChunks(chunks));
                 }
@@ -138,7 +153,8 @@ public final class ErasureCommands {
             dataset.input().files().stream()
                     .flatMap(file -> file.chunks().stream())
                     .forEach(chunk -> chunk.deletions().forEach(deletion -> revisions.remove(deletion.revision())));
-            return revisions;
+            // A superseded chunk does not list the later deletions of its rows.
+            return dataset.input().supersededFiles().isEmpty() ? revisions : Set.of();
         }
 
         @Override

@@ -1,7 +1,9 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
@@ -42,18 +44,42 @@ public record ExportSnapshot(long id, ExportPin pin, DatasetSchema schema, List<
         return chunks.stream().mapToLong(Chunk::countLiveRows).sum();
     }
 
-    /** Returns the files in id order. {@code dataset} can be any state in which the export is open. */
-    public List<ExportedFile> listFiles(Dataset dataset) {
+    /** Returns the files in id order. {@code dataset} can be any state in which the export is open. See {@link DatasetInput#describeFiles} for {@code deletedIdLoader}. */
+    public List<ExportedFile> listFiles(Dataset dataset, Function<Chunk, long[]> deletedIdLoader) {
+        Map<Long, ExportedFile> mergedFiles = dataset.input().files().stream()
+                .filter(file -> file.merged() != null && file.isInputOf(id))
+                .flatMap(file -> describeMergedFiles(file, deletedIdLoader).stream())
+                .collect(Collectors.toMap(file -> file.identity().id(), file -> file));
         Map<Long, InputFile> presentFiles = dataset.input().files().stream()
                 .filter(file -> file.isInputOf(id))
                 .collect(Collectors.toMap(InputFile::id, file -> file));
         return dataset.input().listIdentities().stream()
                 .filter(identity -> identity.id() <= pin.lastFileId())
-                .map(identity -> describeFile(
-                        identity,
-                        presentFiles.get(identity.id()),
-                        dataset.input().edits().editedFiles().get(identity.id())))
+                .map(identity -> mergedFiles.containsKey(identity.id())
+                        ? mergedFiles.get(identity.id())
+                        : describeFile(
+                                identity,
+                                presentFiles.get(identity.id()),
+                                dataset.input().edits().editedFiles().get(identity.id())))
                 .toList();
+    }
+
+    private List<ExportedFile> describeMergedFiles(InputFile file, Function<Chunk, long[]> deletedIdLoader) {
+        Chunk chunk = file.chunks().getFirst().selectRevision(pin.revision());
+        long[] deletedIds = deletedIdLoader.apply(chunk);
+        List<ExportedFile> files = new ArrayList<>();
+        for (MergedFile member : file.decodeMergedFiles()) {
+            MergedFile remaining = member.withStoredRowCount(member.countLiveRows(deletedIds));
+            files.add(
+                    chunk.countLiveRows() == 0
+                            ? new ExportedFile(remaining.identity(), member.firstRowId(), 0)
+                            : new ExportedFile(
+                                    remaining.identity(),
+                                    member.firstRowId(),
+                                    files.isEmpty() ? 1 : 0,
+                                    remaining.storedRowCount()));
+        }
+        return files;
     }
 
     /** A file without a remaining row loses its name, as it does in a compaction. */

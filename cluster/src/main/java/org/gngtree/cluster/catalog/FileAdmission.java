@@ -1,17 +1,18 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
-import org.gngtree.api.FileIdentity.ChunkChecksums;
 import org.gngtree.api.MatchedFile;
 
 /**
@@ -20,7 +21,7 @@ import org.gngtree.api.MatchedFile;
  */
 final class FileAdmission {
     private final Import source;
-    private final Map<Object, List<FileIdentity>> filesByKey = new HashMap<>();
+    private final Map<String, List<FileIdentity>> filesByKey = new HashMap<>();
     private final Map<String, List<FileIdentity>> presentFilesByName = new HashMap<>();
     private final Set<Long> replacedFileIds = new HashSet<>();
     private final List<PendingFile> appendedFiles = new ArrayList<>();
@@ -34,7 +35,11 @@ final class FileAdmission {
         this.source = source;
         List<PendingFile> files = PendingFile.listFiles(source);
         if (files.stream().anyMatch(PendingFile::hasIdentity)) {
-            for (FileIdentity known : input.listIdentities()) {
+            int[] hashes = files.stream()
+                    .flatMapToInt(file -> Arrays.stream(MergedFiles.hashKeys(identifyFile(file))))
+                    .sorted()
+                    .toArray();
+            for (FileIdentity known : input.listIdentities(merged -> merged.mayContainKey(hashes))) {
                 indexFile(known);
                 if (!known.removed()) {
                     presentFilesByName
@@ -56,6 +61,11 @@ final class FileAdmission {
                 .flatMap(file -> file.labels().stream())
                 .map(Import.Part::blobName)
                 .toList();
+    }
+
+    /** Returns the files that the commit removes, which may be merged. */
+    Set<Long> getReplacedFileIds() {
+        return replacedFileIds;
     }
 
     List<MatchedFile> getMatchedFiles() {
@@ -80,7 +90,7 @@ final class FileAdmission {
 
     private void checkName(FileIdentity file) {
         List<FileIdentity> versions = presentFilesByName.getOrDefault(file.name(), List.of());
-        List<Object> keys = listKeys(file);
+        List<String> keys = listKeys(file);
         if (versions.isEmpty()
                 || versions.stream()
                         .anyMatch(held -> listKeys(held).stream().anyMatch(keys::contains) && isCopy(file, held))) {
@@ -149,10 +159,10 @@ final class FileAdmission {
     }
 
     /** Two files are equal if they share a key. The chunk checksums serve a file that has no digest of its vectors. */
-    private static List<Object> listKeys(FileIdentity file) {
-        return Stream.<Object>concat(
+    static List<String> listKeys(FileIdentity file) {
+        return Stream.concat(
                         Stream.ofNullable(file.fingerprint()).map(FileIdentity::getContentPrefix),
-                        Stream.concat(Stream.ofNullable(file.vectorDigest()), Stream.of(listRowChecksums(file))))
+                        Stream.concat(Stream.ofNullable(file.vectorDigest()), Stream.of(formatRowChecksums(file))))
                 .toList();
     }
 
@@ -167,7 +177,7 @@ final class FileAdmission {
             return file.vectorDigest().equals(held.vectorDigest());
         }
         return file.listChunkRowCounts().equals(held.listChunkRowCounts())
-                ? listRowChecksums(file).equals(listRowChecksums(held))
+                ? formatRowChecksums(file).equals(formatRowChecksums(held))
                 : file.countRows() == held.countRows();
     }
 
@@ -183,10 +193,11 @@ final class FileAdmission {
         return file.chunks().getFirst().labelChecksum() != null;
     }
 
-    private static List<ChunkChecksums> listRowChecksums(FileIdentity file) {
+    /** No fingerprint that is valid Unicode equals the result. */
+    private static String formatRowChecksums(FileIdentity file) {
         return file.chunks().stream()
-                .map(chunk -> new ChunkChecksums(chunk.rowCount(), chunk.rowChecksum(), null))
-                .toList();
+                .map(chunk -> "\uD800" + chunk.rowCount() + ":" + chunk.rowChecksum())
+                .collect(Collectors.joining());
     }
 
     private ApiException createRefusal(FileIdentity file, FileIdentity held, String relation) {

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
@@ -83,6 +85,21 @@ public record Import(
             return new FileAdmission(target.input(), this).listAppendedColumnFiles();
         } catch (ApiException _) {
             return List.of();
+        }
+    }
+
+    /** Returns the ids of the merged files of {@code input} that the commit would replace, or nothing if it would be refused. */
+    public Set<Long> listReplacedMergedFiles(DatasetInput input) {
+        if (state != State.OPEN || !(labels.isEmpty() || labels.keySet().equals(chunks.keySet()))) {
+            return Set.of();
+        }
+        try {
+            return new FileAdmission(input, this)
+                    .getReplacedFileIds().stream()
+                            .filter(fileId -> input.findMergedOwner(fileId).isPresent())
+                            .collect(Collectors.toSet());
+        } catch (ApiException _) {
+            return Set.of();
         }
     }
 

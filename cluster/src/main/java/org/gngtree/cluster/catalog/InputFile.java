@@ -3,12 +3,14 @@ package org.gngtree.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportedFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An imported file: one or more chunks with ascending ids.
+ * An imported file: one or more chunks with ascending ids. If {@code merged} is set, it is instead several present files from {@code id} on,
+ * which share one chunk and the same readers.
  *
  * <p>Build ids grow with submission time, so an interval of them states which builds read the file. A build therefore
  * pins its input without listing it.
@@ -27,7 +29,64 @@ public record InputFile(
         long firstBuildId,
         @Nullable Long endBuildId,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String vectorDigest,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String columnDigest) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String columnDigest,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MergedFiles merged) {
+    /** Creates the record of one imported file. */
+    public InputFile(
+            long id,
+            String name,
+            @Nullable String fingerprint,
+            List<Chunk> chunks,
+            long firstBuildId,
+            @Nullable Long endBuildId,
+            @Nullable String vectorDigest,
+            @Nullable String columnDigest) {
+        this(id, name, fingerprint, chunks, firstBuildId, endBuildId, vectorDigest, columnDigest, null);
+    }
+
+    /** Returns the record of the present {@code files}, whose rows are in {@code chunk}. */
+    static InputFile fromMergedFiles(List<MergedFile> files, Chunk chunk, long firstBuildId) {
+        FileIdentity first = files.getFirst().identity();
+        return files.size() == 1
+                ? new InputFile(
+                        first.id(),
+                        first.name(),
+                        first.fingerprint(),
+                        List.of(chunk),
+                        firstBuildId,
+                        null,
+                        first.vectorDigest(),
+                        first.columnDigest())
+                : new InputFile(
+                        first.id(),
+                        "",
+                        null,
+                        List.of(chunk),
+                        firstBuildId,
+                        null,
+                        null,
+                        null,
+                        MergedFiles.fromFiles(files));
+    }
+
+    /** Returns the number of imported files that this record stands for. */
+    public int countFiles() {
+        return merged == null ? 1 : merged.fileCount();
+    }
+
+    /** Returns the files that this record has merged, if any. */
+    List<MergedFile> decodeMergedFiles() {
+        return merged == null ? List.of() : merged.listFiles(chunks.getFirst().labelBlobName() != null);
+    }
+
+    /** Returns the merged files with {@code rowCounts} stored rows. */
+    List<MergedFile> decodeMergedFiles(List<Integer> rowCounts) {
+        List<MergedFile> files = decodeMergedFiles();
+        return IntStream.range(0, files.size())
+                .mapToObj(index -> files.get(index).withStoredRowCount(rowCounts.get(index)))
+                .toList();
+    }
+
     boolean isInputOf(long buildId) {
         return firstBuildId <= buildId && (endBuildId == null || buildId < endBuildId);
     }
@@ -62,7 +121,8 @@ public record InputFile(
     }
 
     InputFile withChunks(List<Chunk> newChunks) {
-        return new InputFile(id, name, fingerprint, newChunks, firstBuildId, endBuildId, vectorDigest, columnDigest);
+        return new InputFile(
+                id, name, fingerprint, newChunks, firstBuildId, endBuildId, vectorDigest, columnDigest, merged);
     }
 
     InputFile withEndBuildId(long buildId) {

@@ -35,6 +35,24 @@ public final class InputReaders {
                 .toList();
     }
 
+    /** Returns whether files may be merged now. */
+    public boolean allowsMerging() {
+        return !forbidsReplacement() && dataset.input().supersededFiles().isEmpty();
+    }
+
+    /** Returns whether the rows of {@code second} can follow those of {@code first} in one chunk. */
+    public boolean canMerge(InputFile first, InputFile second) {
+        Chunk model = first.chunks().getFirst();
+        return first.endBuildId() == null
+                && second.endBuildId() == null
+                && builds.stream().allMatch(build -> first.isInputOf(build.id()) == second.isInputOf(build.id()))
+                && Stream.concat(first.chunks().stream(), second.chunks().stream())
+                        .allMatch(chunk -> chunk.deletions().isEmpty()
+                                && chunk.hasLabels() == model.hasLabels()
+                                && (chunk.labelBlobName() == null) == (model.labelBlobName() == null))
+                && dataset.input().areAdjacent(first, second);
+    }
+
     /** Returns the revision up to which nothing reads the deleted rows of {@code file}. */
     public long findErasableRevision(InputFile file) {
         return streamReaders(file)
@@ -62,7 +80,7 @@ public final class InputReaders {
     public List<ErasableChunk> listErasableChunks() {
         List<ErasableChunk> chunks = new ArrayList<>();
         for (InputFile file : dataset.input().files()) {
-            if (dataset.input().edits().editedFiles().containsKey(file.id())) {
+            if (file.merged() != null || dataset.input().edits().editedFiles().containsKey(file.id())) {
                 long revision = findErasableRevision(file);
                 file.chunks().stream()
                         .map(chunk -> new ErasableChunk(chunk, revision))

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param labels one per element of {@code rows}, or empty
  */
 record PendingFile(String name, @Nullable String fingerprint, List<Import.Part> rows, List<Import.Part> labels) {
+    /** The id of the import follows it in the name of rows without a file. */
+    static final String DEFAULT_NAME_PREFIX = "import-";
+
     static List<PendingFile> listFiles(Import source) {
         List<Import.Part> parts = List.copyOf(source.chunks().values());
         List<Import.Part> labels = List.copyOf(source.labels().values());
@@ -18,7 +21,7 @@ record PendingFile(String name, @Nullable String fingerprint, List<Import.Part> 
         for (int start = 0, end = 1; end <= parts.size(); end++) {
             String fileName = parts.get(start).fileName();
             if (end == parts.size() || !Objects.equals(parts.get(end).fileName(), fileName)) {
-                String name = Objects.requireNonNullElse(fileName, "import-" + source.id());
+                String name = Objects.requireNonNullElse(fileName, DEFAULT_NAME_PREFIX + source.id());
                 files.add(new PendingFile(
                         name,
                         source.files().fingerprints().get(name),

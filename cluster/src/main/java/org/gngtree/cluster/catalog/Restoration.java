@@ -1,9 +1,12 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -45,6 +48,7 @@ public record Restoration(
         DatasetEdits edits = DatasetEdits.NONE;
         long fileId = dataset.input().lastFileId();
         int firstPart = 0;
+        NavigableMap<Integer, List<MergedFile>> mergedFilesByPart = new TreeMap<>();
         for (ExportedFile file : files.values()) {
             FileIdentity exported = file.identity();
             FileIdentity identity = new FileIdentity(
@@ -55,6 +59,13 @@ public record Restoration(
                     exported.chunks(),
                     exported.vectorDigest(),
                     exported.columnDigest());
+            if (file.mergedRowCount() != null) {
+                firstPart += file.partCount();
+                mergedFilesByPart
+                        .computeIfAbsent(firstPart - 1, _ -> new ArrayList<>())
+                        .add(new MergedFile(identity, file.firstRowId(), file.mergedRowCount()));
+                continue;
+            }
             List<Chunk> chunks = IntStream.range(firstPart, firstPart + file.partCount())
                     .mapToObj(index -> createChunk(source, index))
                     .toList();
@@ -77,6 +88,9 @@ public record Restoration(
                 edits = edits.putFile(new EditedFile(identity, file.firstRowId()));
             }
         }
+        mergedFilesByPart.forEach((index, members) ->
+                presentFiles.add(InputFile.fromMergedFiles(members, createChunk(source, index), editor.getNextId())));
+        presentFiles.sort(Comparator.comparingLong(InputFile::id));
         editor.putDataset(dataset.withInput(new DatasetInput(
                 List.copyOf(presentFiles),
                 nextRowId,

@@ -61,9 +61,7 @@ public record Snapshot(
 
     /** Selects the chunks of the version and the included unindexed ones, with all deletions. */
     public SnapshotChunks selectChunks() {
-        return includesUnindexed()
-                ? SnapshotChunks.selectFiles(dataset, file -> file.isInputOf(version.buildId()) || isIncluded(file))
-                : SnapshotChunks.selectForBuild(catalog, version.buildId()).applyDeletions(revision);
+        return SnapshotChunks.selectFiles(dataset, file -> file.isInputOf(version.buildId()) || isIncluded(file));
     }
 
     /** Selects the included unindexed chunks, with all deletions. Their ids exceed those of the version. */

@@ -27,8 +27,9 @@ public final class SnapshotChunks {
     /** Selects the chunks that the dataset had when build {@code buildId} was submitted, which its versions index. */
     public static SnapshotChunks selectForBuild(Catalog catalog, long buildId) {
         Build build = catalog.requireBuild(buildId);
+        Dataset dataset = catalog.requireDataset(build.specification().dataset());
         return new SnapshotChunks(
-                catalog.requireDataset(build.specification().dataset()),
+                dataset.withInput(dataset.input().selectLayout(buildId)),
                 file -> file.isInputOf(buildId),
                 build,
                 build.specification().resolveRevision());
@@ -51,11 +52,6 @@ public final class SnapshotChunks {
     /** Starts with the newest file, which decides at once in a dataset whose imports all have labels. */
     boolean hasLabels() {
         return dataset.input().files().reversed().stream().anyMatch(fileFilter.and(InputFile::hasLabels));
-    }
-
-    /** Returns these chunks with the deletions up to the later {@code newRevision}. */
-    SnapshotChunks applyDeletions(long newRevision) {
-        return new SnapshotChunks(dataset, fileFilter, build, newRevision);
     }
 
     /** Returns those of these chunks that the earlier build {@code buildId} has read too. */

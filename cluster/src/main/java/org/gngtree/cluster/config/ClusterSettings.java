@@ -33,6 +33,9 @@ public record ClusterSettings(
         Duration scrubInterval,
         TrainingVariant trainingVariant) {
 
+    /** So many labels of the maximum size fit one request. */
+    private static final int MAX_LABELLED_ROW_COUNT = 32_000;
+
     /** Creates settings with the training variant of production. */
     public ClusterSettings(
             List<String> coordinatorAddresses,
@@ -70,6 +73,14 @@ public record ClusterSettings(
                 8,
                 Duration.ofMinutes(5),
                 Duration.ofHours(6));
+    }
+
+    /** Returns the most rows of a chunk, which must still fit one message when the shuffle adds an id and a label to each row. */
+    public int computeMaxChunkRowCount(int dimension, boolean hasColumns) {
+        return Math.clamp(
+                maxChunkBytes / (dimension * Float.BYTES + Long.BYTES + Integer.BYTES),
+                1,
+                hasColumns ? MAX_LABELLED_ROW_COUNT : Integer.MAX_VALUE);
     }
 
     public ClusterSettings withTrainingVariant(TrainingVariant variant) {

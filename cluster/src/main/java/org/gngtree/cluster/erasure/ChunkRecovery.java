@@ -1,13 +1,13 @@
 package org.gngtree.cluster.erasure;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -22,8 +22,9 @@ import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.orphan.OrphanedEdits;
+import org.gngtree.cluster.storage.ReplicaHealth;
 
-/** Finds, among the orphaned files, what a lost compaction has left of the chunks that a restored catalog still lists. Runs on the leader. */
+/** Finds, among the orphaned files, what a lost compaction or merge has left of the chunks that a restored catalog still lists. Runs on the leader. */
 final class ChunkRecovery {
     private final NodeContext node;
     private final OrphanService orphans;
@@ -38,12 +39,16 @@ final class ChunkRecovery {
         this.isUnrestorable = isUnrestorable;
     }
 
-    List<Chunk> listLostChunks(Catalog catalog, Dataset dataset) {
+    /** Returns the chunks that the row files cannot restore, or whose column file is lost. */
+    List<Chunk> listLostChunks(ReplicaHealth health, Dataset dataset) {
+        Catalog catalog = health.getCatalog();
         return catalog.findEpoch().clusterId() == null
                 ? List.of()
                 : dataset.input().files().stream()
                         .flatMap(file -> file.chunks().stream())
-                        .filter(chunk -> isUnrestorable.test(chunk.blobName()))
+                        .filter(chunk -> isUnrestorable.test(chunk.blobName())
+                                || (chunk.labelBlobName() != null
+                                        && health.isLost(catalog.requireBlob(chunk.labelBlobName()))))
                         .toList();
     }
 
@@ -55,37 +60,62 @@ final class ChunkRecovery {
                 edits.loadIds(dataset.input().edits().edits().stream()
                         .map(Edit::fileName)
                         .toList())));
-        NavigableMap<Long, List<String>> namesByFirstId = orphaned.listNames(BlobKind.CHUNK).stream()
-                .collect(Collectors.groupingBy(BlobNames::getFirstId, TreeMap::new, Collectors.toList()));
+        List<String> names = orphaned.listNames(BlobKind.CHUNK).stream()
+                .sorted(Comparator.comparingLong(BlobNames::getOwnerId).reversed())
+                .toList();
         List<Compactor.Task> tasks = new ArrayList<>();
         for (Chunk chunk : lostChunks) {
-            Optional<ChunkRewriter.Source> source =
-                    namesByFirstId.subMap(chunk.firstId(), true, chunk.getLastId(), true).values().stream()
-                            .flatMap(List::stream)
-                            .sorted(Comparator.comparingLong(BlobNames::getOwnerId)
-                                    .reversed())
-                            .flatMap(name -> findSource(orphaned, chunk, name).stream())
-                            .findFirst();
-            if (source.isPresent()
+            List<ChunkRewriter.Source> sources = findSources(orphaned, chunk, names);
+            if (!sources.isEmpty()
                     || deletedIds.listIds(chunk.firstId(), chunk.getLastId()).length
                             > chunk.getLastId() - chunk.firstId()) {
-                tasks.add(new Compactor.Task(
-                        new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT), source.orElse(null)));
+                tasks.add(new Compactor.Task(new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT), sources));
             }
         }
         return tasks;
     }
 
-    /** Returns nothing for the output of an interrupted compaction that lacks its column file. */
-    private Optional<ChunkRewriter.Source> findSource(OrphanedEdits orphaned, Chunk chunk, String name) {
-        Optional<Blob> columnFile = orphaned.listNames(BlobKind.LABELS).stream()
+    /** Takes each id of {@code chunk} from the first of {@code names} that spans it. Several do if the lost history has split the chunk. */
+    private List<ChunkRewriter.Source> findSources(OrphanedEdits orphaned, Chunk chunk, List<String> names) {
+        BitSet missingOffsets = new BitSet();
+        missingOffsets.set(0, Math.toIntExact(chunk.getLastId() - chunk.firstId() + 1));
+        SortedMap<Integer, ChunkRewriter.Source> sources = new TreeMap<>();
+        for (String name : names) {
+            int start = Math.clamp(BlobNames.getFirstId(name) - chunk.firstId(), 0, missingOffsets.length());
+            int end = Math.clamp(BlobNames.getLastId(name) + 1 - chunk.firstId(), start, missingOffsets.length());
+            Optional<String> columnName = start == end ? Optional.empty() : findColumnName(orphaned, name);
+            // An interrupted compaction can lack its column file.
+            if (columnName.isPresent() || chunk.labelBlobName() == null) {
+                for (int first = missingOffsets.nextSetBit(start);
+                        first >= 0 && first < end;
+                        first = missingOffsets.nextSetBit(first)) {
+                    int next = Math.min(end, missingOffsets.nextClearBit(first));
+                    missingOffsets.clear(first, next);
+                    sources.put(
+                            first,
+                            new ChunkRewriter.Source(
+                                    describeFile(orphaned, name),
+                                    columnName
+                                            .map(found -> describeFile(orphaned, found))
+                                            .orElse(null),
+                                    BlobNames.getFirstId(name),
+                                    null,
+                                    chunk.firstId() + first,
+                                    chunk.firstId() + next - 1));
+                }
+            }
+        }
+        return List.copyOf(sources.values());
+    }
+
+    private static Optional<String> findColumnName(OrphanedEdits orphaned, String name) {
+        return orphaned.listNames(BlobKind.LABELS).stream()
                 .filter(other -> BlobNames.getOwnerId(other) == BlobNames.getOwnerId(name)
                         && BlobNames.getIndex(other) == BlobNames.getIndex(name))
-                .findFirst()
-                .map(other -> ChunkRewriter.describeFile(node, other, orphaned.listHolders(other)));
-        return chunk.labelBlobName() != null && columnFile.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new ChunkRewriter.Source(
-                        name, orphaned.listHolders(name), columnFile.orElse(null), BlobNames.getFirstId(name), true));
+                .findFirst();
+    }
+
+    private Blob describeFile(OrphanedEdits orphaned, String name) {
+        return ChunkRewriter.describeFile(node, name, orphaned.listHolders(name));
     }
 }

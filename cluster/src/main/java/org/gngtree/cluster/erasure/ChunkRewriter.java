@@ -1,21 +1,26 @@
 package org.gngtree.cluster.erasure;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ChunkDeletion;
-import org.gngtree.cluster.catalog.ErasureCommands;
-import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputReaders;
+import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.column.RowCollector;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
@@ -29,6 +34,7 @@ import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnFile;
 import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.data.ChunkIds;
@@ -37,15 +43,10 @@ import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.ChunkFile;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the successor of a chunk and of its column file on a worker that has the rows, and replicates both. Thread-safe. */
+/** Writes a chunk and its column file from the rows of other chunks, on a worker that has the first of them, and replicates both. Thread-safe. */
 public final class ChunkRewriter {
-    static final RpcMethod<Request, ErasureCommands.Replacement> REWRITE = RpcMethod.define(
-            "erasure.rewrite",
-            RpcMethod.Purpose.CONTROL,
-            Duration.ofMinutes(3),
-            Request.class,
-            ErasureCommands.Replacement.class);
-
+    private static final RpcMethod<Request, Result> REWRITE = RpcMethod.define(
+            "erasure.rewrite", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(3), Request.class, Result.class);
     private static final RpcMethod<String, Blob> DESCRIBE = RpcMethod.define(
             "erasure.describe", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(1), String.class, Blob.class);
 
@@ -54,6 +55,8 @@ public final class ChunkRewriter {
 
     /** The ids of a row in a few arrays. */
     private static final int ID_BYTES_PER_ROW = 48;
+
+    private static final int BLOCK_BYTES = 256 << 10;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -75,6 +78,23 @@ public final class ChunkRewriter {
         node.rpc().registerHandler(DESCRIBE, store::describeFile);
     }
 
+    /** Has a holder of the first source serve {@code request}. */
+    static Result requestRewrite(NodeContext node, Request request) {
+        return request.sources.isEmpty()
+                ? Result.createEmpty(request)
+                : new Scatter<Request, Result>(
+                                node.scheduler(),
+                                HedgePolicy.BUILD,
+                                _ -> node.peers()
+                                        .orderByHealth(request.sources
+                                                .getFirst()
+                                                .rowFile
+                                                .replicas()),
+                                (worker, _) -> node.peers().callNode(worker, REWRITE, request))
+                        .collectReplies(List.of(request))
+                        .getFirst();
+    }
+
     /** Returns the size and the checksum of a file that no catalog lists, from one of its {@code holders}. */
     static Blob describeFile(NodeContext node, String name, List<String> holders) {
         return new Scatter<String, Blob>(
@@ -87,30 +107,38 @@ public final class ChunkRewriter {
                 .withReplicas(holders);
     }
 
-    private ErasureCommands.Replacement rewriteChunk(Request request) {
-        Import owner =
-                node.catalogClient().awaitRevision(request.catalogRevision).requireOpenImport(request.ownerId);
+    private Result rewriteChunk(Request request) {
+        int dimension = node.catalogClient()
+                .requireCatalog(catalog -> catalog.requireOpenImport(request.ownerId))
+                .requireImport(request.ownerId)
+                .dimension();
         Chunk chunk = request.erasable.chunk();
-        Blob columnSource = request.source.columnFile;
         List<IdSet> deletedIds = chunk.deletions().stream()
                 .map(deletion -> edits.loadIds(List.of(deletion.editFileName())))
                 .toList();
         int erasedCount =
                 chunk.selectRevision(request.erasable.revision()).deletions().size();
-        long byteCount = (long) chunk.rowCount() * (owner.dimension() * Float.BYTES + ID_BYTES_PER_ROW)
-                + (columnSource == null ? 0 : COLUMN_COPY_COUNT * columnSource.size());
-        Chunk successor;
+        IdSet erasedIds = IdSet.uniteSets(deletedIds.subList(0, erasedCount));
+        int maxRowCount = (int) Math.min(
+                request.findEndId() - request.boundaryIds[0],
+                request.sources.stream()
+                        .mapToLong(source -> source.rowFile.size() / Float.BYTES / dimension)
+                        .sum());
+        long byteCount = (long) maxRowCount * (dimension * Float.BYTES + ID_BYTES_PER_ROW)
+                + request.sources.stream().mapToLong(this::estimateSourceBytes).sum();
         List<Blob> localFiles = new ArrayList<>();
+        Result result;
         try (var _ = node.memory().reserveBytes(MemoryPool.IMPORTS, byteCount)) {
-            RowBlock rows = readKeptRows(request, IdSet.uniteSets(deletedIds.subList(0, erasedCount)));
+            RowCollector collector = new RowCollector(dimension, maxRowCount);
+            request.sources.forEach(source -> readKeptRows(request, source, erasedIds, collector));
+            RowBlock rows = collector.getRows();
             if (rows.getRowCount() == 0) {
-                return new ErasureCommands.Replacement(chunk, null, List.of());
+                return Result.createEmpty(request);
             }
-            long[] ids = Arrays.copyOf(rows.getIds(), rows.getRowCount());
-            ChunkIds chunkIds = ChunkIds.fromIds(ids);
-            localFiles.add(writeRows(request, rows, chunkIds));
-            if (columnSource != null) {
-                localFiles.add(writeColumns(request, columnSource, ids, chunkIds));
+            ChunkIds ids = ChunkIds.fromIds(Arrays.copyOf(rows.getIds(), rows.getRowCount()));
+            localFiles.add(writeRows(request, rows, ids));
+            if (chunk.labelBlobName() != null) {
+                localFiles.add(writeColumns(request, collector, ids));
             }
             List<ChunkDeletion> laterDeletions = node.scheduler()
                     .runWork(
@@ -119,55 +147,114 @@ public final class ChunkRewriter {
                                     rows,
                                     chunk.deletions().subList(erasedCount, deletedIds.size()),
                                     deletedIds.subList(erasedCount, deletedIds.size())));
-            successor = new Chunk(
+            Chunk successor = new Chunk(
                     localFiles.getFirst().name(),
-                    ids[0],
-                    ids.length,
-                    columnSource == null ? null : localFiles.getLast().name(),
-                    chunkIds.hasGaps() ? chunkIds.countAbsentIds() : null,
+                    rows.getId(0),
+                    rows.getRowCount(),
+                    chunk.labelBlobName() == null ? null : localFiles.getLast().name(),
+                    ids.hasGaps() ? ids.countAbsentIds() : null,
                     chunk.omitsLabels(),
                     laterDeletions);
+            result = new Result(successor, List.of(), countRows(request, rows));
         }
-        return new ErasureCommands.Replacement(
-                chunk,
-                successor,
+        return new Result(
+                result.chunk,
                 localFiles.stream()
                         .map(file -> replicator.replicateLocalBlob(file, request.index))
-                        .toList());
+                        .toList(),
+                result.rowCounts);
     }
 
-    /** The source can be the partial file of a lost chunk, which suffices if it lacks only erased rows. */
-    private RowBlock readKeptRows(Request request, IdSet erasedIds) {
-        Source source = request.source;
-        Chunk chunk = request.erasable.chunk();
-        return store.streamBlob(source.rowFileName, Scheduler.WorkClass.BACKGROUND, bytes -> {
-            ChunkFile file = ChunkFile.open(bytes, source.rowFileName);
-            RowBlock rows = file.readRows(0, file.getRowCount(), source.firstId);
-            boolean isIntact = !source.isOrphaned
-                    || (InputChecksum.sumContents(source.firstId, rows, _ -> true)
-                                    == BlobNames.getContentHash(source.rowFileName)
-                            && chunk.spansId(rows.getId(rows.getRowCount() - 1)));
-            int keptCount = 0;
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                if (!erasedIds.containsId(rows.getId(row))) {
-                    rows.copyRows(rows, row, keptCount++, 1);
-                }
+    private long estimateSourceBytes(Source source) {
+        return (isLocal(source.rowFile) ? 0 : source.rowFile.size())
+                + (source.columnFile == null ? 0 : COLUMN_COPY_COUNT * source.columnFile.size());
+    }
+
+    private boolean isLocal(Blob file) {
+        return file.replicas().contains(node.getName());
+    }
+
+    private void readKeptRows(Request request, Source source, IdSet erasedIds, RowCollector collector) {
+        byte[] columnBytes = source.columnFile == null ? null : transfer.loadBytes(source.columnFile);
+        BlobStore.FileReader<Boolean> reader = bytes -> copyKeptRows(
+                request,
+                source,
+                ChunkFile.open(bytes, source.rowFile.name()),
+                columnBytes == null
+                        ? null
+                        : new ColumnFile(
+                                new ArrayByteSource(columnBytes),
+                                Objects.requireNonNull(source.columnFile).name()),
+                erasedIds,
+                collector);
+        boolean isIntact;
+        if (isLocal(source.rowFile)) {
+            isIntact = store.streamBlob(source.rowFile.name(), Scheduler.WorkClass.BACKGROUND, reader);
+        } else {
+            byte[] rowBytes = transfer.loadBytes(source.rowFile);
+            isIntact = node.scheduler()
+                    .runWork(Scheduler.WorkClass.BACKGROUND, () -> reader.readFile(new ArrayByteSource(rowBytes)));
+        }
+        if (!isIntact) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the remaining rows of " + source.rowFile.name() + " on " + node.getName()
+                            + " differ from their checksum");
+        }
+    }
+
+    /** Returns whether the rows have the expected checksum. The partial file of a lost chunk does if it lacks only erased rows. */
+    private static boolean copyKeptRows(
+            Request request,
+            Source source,
+            ChunkFile file,
+            @Nullable ColumnFile columnFile,
+            IdSet erasedIds,
+            RowCollector collector)
+            throws IOException {
+        InputReaders.ErasableChunk listed = source.listed;
+        Map<String, AttributeColumn> columns = columnFile == null
+                ? Map.of()
+                : columnFile.readColumns(0, columnFile.countRows()).columns();
+        ChunkIds columnIds = columnFile == null ? file.getIds() : columnFile.getIds();
+        long firstId = Math.max(source.firstUsedId, request.boundaryIds[0]);
+        long lastId = Math.min(source.lastUsedId, request.findEndId() - 1);
+        int blockRowCount = Math.max(1, BLOCK_BYTES / Float.BYTES / file.getDimension());
+        long contentHash = 0;
+        for (int start = 0; start < file.getRowCount(); start += blockRowCount) {
+            RowBlock rows = file.readRows(start, Math.min(blockRowCount, file.getRowCount() - start), source.firstId);
+            contentHash +=
+                    InputChecksum.sumContents(source.firstId, rows, id -> listed == null || !erasedIds.containsId(id));
+            int[] keptRows = IntStream.range(0, rows.getRowCount())
+                    .filter(row -> rows.getId(row) >= firstId
+                            && rows.getId(row) <= lastId
+                            && !erasedIds.containsId(rows.getId(row)))
+                    .toArray();
+            collector.addRows(
+                    rows,
+                    keptRows,
+                    columns,
+                    Arrays.stream(keptRows)
+                            .map(row -> columnIds.findRow((int) (rows.getId(row) - source.firstId)))
+                            .toArray());
+        }
+        return contentHash
+                == (listed == null
+                        ? BlobNames.getContentHash(source.rowFile.name())
+                        : listed.chunk().selectRevision(listed.revision()).computeLiveContentHash());
+    }
+
+    private static List<Integer> countRows(Request request, RowBlock rows) {
+        List<Integer> rowCounts = new ArrayList<>();
+        int row = 0;
+        for (int index = 1; index < request.boundaryIds.length; index++) {
+            int start = row;
+            while (row < rows.getRowCount() && rows.getId(row) < request.boundaryIds[index]) {
+                row++;
             }
-            rows.clear();
-            rows.reserveRows(keptCount);
-            isIntact &= source.isOrphaned
-                    || (keptCount == request.erasable.countKeptRows()
-                            && InputChecksum.sumContents(chunk.firstId(), rows, _ -> true)
-                                    == chunk.selectRevision(request.erasable.revision())
-                                            .computeLiveContentHash());
-            if (!isIntact) {
-                throw new ApiException(
-                        ErrorCode.UNAVAILABLE,
-                        "the remaining rows of " + source.rowFileName + " on " + node.getName()
-                                + " differ from their checksum");
-            }
-            return rows;
-        });
+            rowCounts.add(row - start);
+        }
+        return rowCounts;
     }
 
     private Blob writeRows(Request request, RowBlock rows, ChunkIds ids) {
@@ -175,24 +262,20 @@ public final class ChunkRewriter {
                 store.createTemporaryFile((long) rows.getRowCount() * rows.getDimension() * Float.BYTES)) {
             return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
                 String name = request.createName(
-                        BlobKind.CHUNK, rows.getId(0), InputChecksum.sumContents(rows.getId(0), rows, _ -> true));
+                        BlobKind.CHUNK, rows, InputChecksum.sumContents(rows.getId(0), rows, _ -> true));
                 ChunkFile.write(output, name, rows.getDimension(), rows.getValues(), ids);
                 return name;
             }));
         }
     }
 
-    private Blob writeColumns(Request request, Blob source, long[] ids, ChunkIds chunkIds) {
-        byte[] contents = transfer.loadBytes(source);
-        try (TemporaryFile file = store.createTemporaryFile(contents.length)) {
+    private Blob writeColumns(Request request, RowCollector collector, ChunkIds ids) {
+        ColumnSet columns = node.scheduler()
+                .runWork(Scheduler.WorkClass.BACKGROUND, () -> ColumnSet.fromColumns(collector.buildColumns()));
+        try (TemporaryFile file = store.createTemporaryFile(columns.countBytes())) {
             return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                ColumnFile stored = new ColumnFile(new ArrayByteSource(contents), source.name());
-                ColumnSet columns = stored.readColumns(0, stored.countRows())
-                        .copyRows(Arrays.stream(ids)
-                                .mapToInt(id -> stored.getIds().findRow((int) (id - request.source.firstId)))
-                                .toArray());
-                String name = request.createName(BlobKind.LABELS, ids[0], columns.computeHash());
-                ColumnFile.writeColumns(output, name, columns, chunkIds);
+                String name = request.createName(BlobKind.LABELS, collector.getRows(), columns.computeHash());
+                ColumnFile.writeColumns(output, name, columns, ids);
                 return name;
             }));
         }
@@ -224,28 +307,59 @@ public final class ChunkRewriter {
     }
 
     /**
-     * The files that hold the rows of a chunk from {@code firstId} on.
+     * The files that hold the rows of a chunk from {@code firstId} on, of which those from {@code firstUsedId} to {@code lastUsedId} are used.
      *
-     * @param holders the workers that have {@code rowFileName}
-     * @param isOrphaned whether they stem from a lost compaction, and so may lack rows that the catalog counts
+     * @param listed null if the files stem from a lost compaction or merge, and so may lack rows that the catalog counts
      */
     record Source(
-            String rowFileName,
-            List<String> holders,
+            Blob rowFile,
             @Nullable Blob columnFile,
             long firstId,
-            boolean isOrphaned) {}
+            InputReaders.@Nullable ErasableChunk listed,
+            long firstUsedId,
+            long lastUsedId) {
+        /** The rows of a lost chunk come from its partial file. */
+        static Source fromChunk(Catalog catalog, InputReaders.ErasableChunk erasable) {
+            Chunk chunk = erasable.chunk();
+            String columnName = chunk.labelBlobName();
+            return new Source(
+                    PartialChunks.findBlob(catalog, chunk.blobName()).orElse(catalog.requireBlob(chunk.blobName())),
+                    columnName == null ? null : catalog.requireBlob(columnName),
+                    chunk.firstId(),
+                    erasable,
+                    chunk.firstId(),
+                    chunk.getLastId());
+        }
+    }
 
-    /** Asks for chunk {@code index} of the import {@code ownerId}, which is open at {@code catalogRevision}. */
+    /**
+     * Asks for chunk {@code index} of the open import {@code ownerId}.
+     *
+     * @param erasable has the deletions of the rows, and the kind of their column file
+     * @param sources in id order
+     * @param boundaryIds ascending; the chunk gets the ids from the first of them to below the last
+     */
     record Request(
-            long catalogRevision,
             long ownerId,
             int index,
             String datasetKey,
             InputReaders.ErasableChunk erasable,
-            Source source) {
-        String createName(BlobKind kind, long firstId, long contentHash) {
-            return BlobNames.getReplacementName(ownerId, kind, index, datasetKey, firstId, contentHash);
+            List<Source> sources,
+            long[] boundaryIds) {
+        long findEndId() {
+            return boundaryIds[boundaryIds.length - 1];
+        }
+
+        String createName(BlobKind kind, RowBlock rows, long contentHash) {
+            return BlobNames.getReplacementName(
+                    ownerId, kind, index, datasetKey, rows.getId(0), rows.getId(rows.getRowCount() - 1), contentHash);
+        }
+    }
+
+    /** The new chunk, which is null if it has no row, its files, and its row count between each two neighbouring boundary ids. */
+    record Result(@Nullable Chunk chunk, List<Blob> blobs, List<Integer> rowCounts) {
+        static Result createEmpty(Request request) {
+            return new Result(null, List.of(), Collections.nCopies(request.boundaryIds.length - 1, 0));
         }
     }
 }

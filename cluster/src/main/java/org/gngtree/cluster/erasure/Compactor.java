@@ -1,13 +1,12 @@
 package org.gngtree.cluster.erasure;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
-import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
@@ -15,20 +14,18 @@ import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.ErasureCommands;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.InputReaders;
-import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.catalog.MergeCommands;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.rpc.HedgePolicy;
-import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Backoff;
 import org.gngtree.cluster.runtime.Tasks;
-import org.jspecify.annotations.Nullable;
+import org.gngtree.cluster.storage.ReplicaHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the chunks whose deleted rows nothing reads any longer, and the lost chunks that a compaction before a recovery has replaced.
- * Runs on the leader, on one thread. See journal/erasure.md.
+ * It also has small files merged. Runs on the leader, on one thread. See journal/erasure.md.
  */
 final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -37,19 +34,22 @@ final class Compactor {
     private static final int BATCH_CHUNKS_PER_WORKER = 8;
 
     private static final int MAX_BATCH_CHUNK_COUNT = 1024;
+    private static final int MAX_BATCH_MERGE_COUNT = 16;
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(2);
 
     private final NodeContext node;
     private final Leadership leadership;
     private final ChunkRecovery recovery;
+    private final FileRegrouper regrouper;
 
     /** The chunks whose last attempt has failed. */
-    private final Map<String, Backoff> backoffs = new HashMap<>();
+    private final Map<String, Backoff> backoffs = new ConcurrentHashMap<>();
 
     Compactor(NodeContext node, Leadership leadership, ChunkRecovery recovery) {
         this.node = node;
         this.leadership = leadership;
         this.recovery = recovery;
+        this.regrouper = new FileRegrouper(node);
     }
 
     /** Compacts each dataset until nothing is left, or a batch makes no progress. */
@@ -57,25 +57,47 @@ final class Compactor {
         backoffs.keySet().removeIf(name -> !leadership.getCatalog().blobs().containsKey(name));
         for (String name : leadership.getCatalog().datasets().keySet()) {
             Tasks.tryAction("Compacting " + name, () -> {
-                recoverChunks(name);
+                dropSupersededFiles(name);
                 for (boolean hasProgress = true; hasProgress && leadership.isCurrent(); ) {
-                    hasProgress = compactBatch(name);
+                    hasProgress = recoverChunks(name) || compactBatch(name) || mergeBatch(name);
                 }
             });
         }
     }
 
-    private void recoverChunks(String name) {
+    private void dropSupersededFiles(String name) {
         Catalog catalog = leadership.getCatalog();
         Dataset dataset = catalog.requireDataset(name);
-        List<Chunk> lostChunks = recovery.listLostChunks(catalog, dataset).stream()
+        if (!dataset.input().supersededFiles().isEmpty()
+                && new InputReaders(catalog, dataset).listRunningBuilds().isEmpty()) {
+            leadership.commitCommand(new MergeCommands.DropSupersededFiles(name));
+        }
+    }
+
+    private boolean mergeBatch(String name) {
+        Catalog catalog = leadership.getCatalog();
+        Dataset dataset = catalog.requireDataset(name);
+        return regrouper.mergeFiles(
+                dataset,
+                new MergePlanner(catalog, dataset, node.settings())
+                        .planMerges(this::isDue).stream()
+                                .limit(Math.min(
+                                        MAX_BATCH_MERGE_COUNT,
+                                        catalog.listWorkers().size()))
+                                .toList(),
+                files -> files.forEach(file -> file.chunks().forEach(this::delayRetry)));
+    }
+
+    private boolean recoverChunks(String name) {
+        ReplicaHealth health = new ReplicaHealth(leadership);
+        Catalog catalog = health.getCatalog();
+        Dataset dataset = catalog.requireDataset(name);
+        List<Chunk> lostChunks = recovery.listLostChunks(health, dataset).stream()
                 .filter(this::isDue)
                 .limit(countBatchChunks(catalog))
                 .toList();
-        if (!lostChunks.isEmpty()) {
-            lostChunks.forEach(this::delayRetry);
-            replaceChunks(dataset, recovery.planTasks(catalog, dataset, lostChunks), true);
-        }
+        lostChunks.forEach(this::delayRetry);
+        return !lostChunks.isEmpty() && replaceChunks(dataset, recovery.planTasks(catalog, dataset, lostChunks), true);
     }
 
     private boolean compactBatch(String name) {
@@ -93,20 +115,11 @@ final class Compactor {
                                 .limit(countBatchChunks(catalog))
                                 .map(erasable -> new Task(
                                         erasable,
-                                        erasable.countKeptRows() == 0 ? null : selectSource(catalog, erasable.chunk())))
+                                        erasable.countKeptRows() == 0
+                                                ? List.of()
+                                                : List.of(ChunkRewriter.Source.fromChunk(catalog, erasable))))
                                 .toList(),
                         false);
-    }
-
-    private static ChunkRewriter.Source selectSource(Catalog catalog, Chunk chunk) {
-        Blob rows = PartialChunks.findBlob(catalog, chunk.blobName()).orElse(catalog.requireBlob(chunk.blobName()));
-        String columnName = chunk.labelBlobName();
-        return new ChunkRewriter.Source(
-                rows.name(),
-                rows.replicas(),
-                columnName == null ? null : catalog.requireBlob(columnName),
-                chunk.firstId(),
-                false);
     }
 
     /** Returns whether a chunk was replaced. */
@@ -121,7 +134,7 @@ final class Compactor {
                 .mapParallel(
                         IntStream.range(0, tasks.size()).boxed().toList(),
                         Math.max(1, catalog.listWorkers().size()),
-                        index -> tryRewriteChunk(catalog, ownerId, index, tasks.get(index)));
+                        index -> tryRewriteChunk(catalog, dataset, ownerId, index, tasks.get(index)));
         IntStream.range(0, tasks.size())
                 .filter(index -> results.get(index).isEmpty())
                 .forEach(index -> delayRetry(tasks.get(index).erasable.chunk()));
@@ -138,25 +151,20 @@ final class Compactor {
         }
     }
 
-    private Optional<ErasureCommands.Replacement> tryRewriteChunk(Catalog catalog, long ownerId, int index, Task task) {
-        ChunkRewriter.Source source = task.source;
-        if (source == null) {
-            return Optional.of(new ErasureCommands.Replacement(task.erasable.chunk(), null, List.of()));
-        }
+    private Optional<ErasureCommands.Replacement> tryRewriteChunk(
+            Catalog catalog, Dataset dataset, long ownerId, int index, Task task) {
+        Chunk chunk = task.erasable.chunk();
         var request = new ChunkRewriter.Request(
-                catalog.revision(),
                 ownerId,
                 index,
-                catalog.computeDatasetKey(catalog.requireImport(ownerId).dataset()),
+                catalog.computeDatasetKey(dataset.name()),
                 task.erasable,
-                source);
+                task.sources,
+                dataset.input().listFileBoundaries(chunk));
         try {
-            return new Scatter<Task, ErasureCommands.Replacement>(
-                            node.scheduler(),
-                            HedgePolicy.BUILD,
-                            _ -> node.peers().orderByHealth(source.holders()),
-                            (worker, _) -> node.peers().callNode(worker, ChunkRewriter.REWRITE, request))
-                    .collectReplies(List.of(task)).stream().findFirst();
+            ChunkRewriter.Result result = ChunkRewriter.requestRewrite(node, request);
+            return Optional.of(
+                    new ErasureCommands.Replacement(chunk, result.chunk(), result.blobs(), result.rowCounts()));
         } catch (ApiException error) {
             LOG.warn("Compacting chunk {} failed: {}", task.erasable.chunk().blobName(), error.getMessage());
             return Optional.empty();
@@ -179,6 +187,6 @@ final class Compactor {
                 .startDelay();
     }
 
-    /** {@code source} is null if no row remains. */
-    record Task(InputReaders.ErasableChunk erasable, ChunkRewriter.@Nullable Source source) {}
+    /** {@code sources} is empty if no row remains. */
+    record Task(InputReaders.ErasableChunk erasable, List<ChunkRewriter.Source> sources) {}
 }

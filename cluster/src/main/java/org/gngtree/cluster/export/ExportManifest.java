@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
@@ -135,7 +136,48 @@ record ExportManifest(
         return files.stream()
                         .allMatch(file -> file.partCount() == 0
                                 || (file.partCount() > 0 && !file.identity().removed()))
-                && files.stream().mapToLong(ExportedFile::partCount).sum() == parts.size();
+                && files.stream().mapToLong(ExportedFile::partCount).sum() == parts.size()
+                && hasValidMergedFiles();
+    }
+
+    /** The files that share a part must follow each other, and account for its ids and rows. */
+    private boolean hasValidMergedFiles() {
+        int partIndex = 0;
+        for (int index = 0; index < files.size(); ) {
+            ExportedFile first = files.get(index);
+            if (first.mergedRowCount() == null) {
+                partIndex += files.get(index++).partCount();
+                continue;
+            }
+            long endRowId = first.firstRowId();
+            long rowCount = 0;
+            int start = index;
+            for (;
+                    index < files.size()
+                            && files.get(index).mergedRowCount() != null
+                            && (index == start || files.get(index).partCount() == 0);
+                    index++) {
+                ExportedFile file = files.get(index);
+                int mergedRowCount = Objects.requireNonNull(file.mergedRowCount());
+                long importedRowCount = file.identity().countRows();
+                if (file.firstRowId() != endRowId
+                        || mergedRowCount < 0
+                        || importedRowCount < Math.max(1, mergedRowCount)
+                        || importedRowCount > Integer.MAX_VALUE) {
+                    return false;
+                }
+                endRowId += importedRowCount;
+                rowCount += mergedRowCount;
+            }
+            ExportedPart part = first.partCount() == 1 && index - start > 1 ? parts.get(partIndex++) : null;
+            if (part == null
+                    || part.rowCount() != rowCount
+                    || part.firstId() < first.firstRowId()
+                    || part.lastId() >= endRowId) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static byte[] createFirstLine(String digest) {

@@ -22,6 +22,7 @@ import org.gngtree.cluster.catalog.ExportCommands;
 import org.gngtree.cluster.catalog.ExportSnapshot;
 import org.gngtree.cluster.catalog.ExportedPart;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.ingest.ImportSupervisor;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.RequestMemory;
@@ -41,11 +42,13 @@ public final class ExportService {
 
     private final NodeContext node;
     private final PartEncoder encoder;
+    private final EditCache edits;
 
     /** By export id. Deriving a plan for each part would take quadratic time. */
     private final Map<Long, Plan> plans = new ConcurrentHashMap<>();
 
-    public ExportService(NodeContext node, PartEncoder encoder) {
+    public ExportService(NodeContext node, PartEncoder encoder, EditCache edits) {
+        this.edits = edits;
         this.node = node;
         this.encoder = encoder;
     }
@@ -116,7 +119,7 @@ public final class ExportService {
                         build.map(Build.Specification::seed).orElse(null),
                         build.map(Build.Specification::leafSize).orElse(null),
                         parts,
-                        snapshot.listFiles(current))
+                        snapshot.listFiles(current, edits::listDeletedIds))
                 .toBytes();
     }
 

@@ -23,6 +23,7 @@ import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.deletion.ReplacingImports;
+import org.gngtree.cluster.erasure.FileRegrouper;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
@@ -35,8 +36,6 @@ import org.gngtree.core.data.RowBlock;
 public final class ImportService {
     private static final int MIN_CHUNKS_PER_WORKER = 8;
     private static final int MIN_CHUNK_SIZE_DIVISOR = 32;
-    /** So many labels of the maximum size fit one request. */
-    private static final int MAX_LABELLED_ROW_COUNT = 32_000;
 
     private static final int MAX_FINGERPRINT_LENGTH = 128;
 
@@ -157,6 +156,8 @@ public final class ImportService {
             return droppedFileCount;
         });
         try {
+            new FileRegrouper(node)
+                    .isolateReplacedFiles(catalogClient.getCatalog().requireImport(importId));
             var commit = new ImportCommands.CommitImport(importId, chunkCount);
             if (catalogClient.getCatalog().requireImport(importId).options().replaceBy() == null) {
                 catalogClient.submitCommand(request.wrapCommand(commit));
@@ -234,14 +235,12 @@ public final class ImportService {
         int dimension = request.dimension();
         long expectedRowCount = request.expectedRowCount();
         Arguments.checkRange("dimension", dimension, 1, RowBlock.MAX_DIMENSION);
-        // A chunk must still fit one message when the shuffle adds an id and a label to each row.
-        int maxRowCount =
-                Math.max(1, node.settings().maxChunkBytes() / (dimension * Float.BYTES + Long.BYTES + Integer.BYTES));
-        if (Boolean.TRUE.equals(request.labelled())
-                || (request.attributeColumns() != null
-                        && !request.attributeColumns().isEmpty())) {
-            maxRowCount = Math.min(maxRowCount, MAX_LABELLED_ROW_COUNT);
-        }
+        int maxRowCount = node.settings()
+                .computeMaxChunkRowCount(
+                        dimension,
+                        Boolean.TRUE.equals(request.labelled())
+                                || (request.attributeColumns() != null
+                                        && !request.attributeColumns().isEmpty()));
         Arguments.checkRange("the row count", expectedRowCount, 0, (long) maxRowCount * ImportLimits.MAX_CHUNK_COUNT);
         if (expectedRowCount == 0) {
             // The count is unknown. Small chunks would slow a large import, whereas a small one needs no parallelism.

@@ -43,7 +43,11 @@ final class CatalogMemory {
         long fileCount = catalog.datasets().values().stream()
                 .mapToLong(dataset -> dataset.input().files().size())
                 .sum();
-        long copyBytes = blobCount * BYTES_PER_BLOB + fileCount * BYTES_PER_INPUT_FILE;
+        long mergedBytes = catalog.datasets().values().stream()
+                .flatMap(dataset -> dataset.input().files().stream())
+                .mapToLong(file -> file.merged() == null ? 0 : file.merged().countBytes())
+                .sum();
+        long copyBytes = blobCount * BYTES_PER_BLOB + fileCount * BYTES_PER_INPUT_FILE + mergedBytes;
         if (role == NodeRole.COORDINATOR) {
             // The state machine holds a second copy.
             return 2 * copyBytes;

@@ -184,7 +184,7 @@ public final class ClusterNode {
                 columnStore,
                 runtime.importSources(),
                 new ReplacingImports(node, transfer, editCommitter));
-        exports = new ExportService(node, new PartEncoder(node, transfer, edits));
+        exports = new ExportService(node, new PartEncoder(node, transfer, edits), edits);
         api = CompositeApi.combineImplementations(
                 new NodeExportApi(node, exports, ingest),
                 new NodeImportApi(node, ingest),
@@ -195,7 +195,8 @@ public final class ClusterNode {
                         node,
                         new VersionVerifier(node, store, edits, manifests, rows.getInputRows()),
                         versionLoader,
-                        new TreeBrowser(node, catalogReader, manifests, shards)),
+                        new TreeBrowser(node, catalogReader, manifests, shards),
+                        edits),
                 new NodeDeletionApi(node, new DeletionService(node, editCommitter, orphanService), erasure.monitor()),
                 new NodeUpgradeApi(node),
                 new NodeBuildApi(node, readLease, profiler),

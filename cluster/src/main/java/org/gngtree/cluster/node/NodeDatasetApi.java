@@ -8,6 +8,8 @@ import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.erasure.FileRegrouper;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.monitor.TreeBrowser;
@@ -26,8 +28,15 @@ final class NodeDatasetApi implements DatasetApi {
     private final VersionVerifier verifier;
     private final VersionLoader versionLoader;
     private final TreeBrowser treeBrowser;
+    private final EditCache edits;
 
-    NodeDatasetApi(NodeContext node, VersionVerifier verifier, VersionLoader versionLoader, TreeBrowser treeBrowser) {
+    NodeDatasetApi(
+            NodeContext node,
+            VersionVerifier verifier,
+            VersionLoader versionLoader,
+            TreeBrowser treeBrowser,
+            EditCache edits) {
+        this.edits = edits;
         this.node = node;
         this.catalogClient = node.catalogClient();
         this.writes = new WriteRequests(node);
@@ -109,11 +118,12 @@ final class NodeDatasetApi implements DatasetApi {
 
     @Override
     public List<ImportedFile> listFiles(String dataset) {
-        return catalogClient.readLatest().requireDataset(dataset).input().describeFiles();
+        return catalogClient.readLatest().requireDataset(dataset).input().describeFiles(edits::listDeletedIds);
     }
 
     @Override
     public DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey) {
+        new FileRegrouper(node).isolateFile(dataset, fileId);
         writes.submitRequest(
                 idempotencyKey,
                 key -> new DatasetCommands.RemoveFile(key, dataset, fileId),

@@ -27,7 +27,7 @@ class InputFilesTest {
         removeFile(3);
         fixture.importFiles(false, "c");
 
-        assertThat(getInput().describeFiles())
+        assertThat(getInput().describeFiles(_ -> new long[0]))
                 .containsExactly(
                         new ImportedFile(1, "a", 0, 20, true, false, null),
                         new ImportedFile(2, "b", 20, 10, true, false, null),

@@ -1,0 +1,189 @@
+package org.gngtree.cluster.erasure;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.DatasetInput;
+import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.InputFile;
+import org.gngtree.cluster.catalog.InputReaders;
+import org.gngtree.cluster.catalog.MergeCommands;
+import org.gngtree.cluster.catalog.MergedFile;
+import org.gngtree.cluster.catalog.SnapshotKey;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Tasks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has workers merge small files into one chunk, and split a file off again before it is removed or replaced. Runs on any node. Thread-safe. */
+public final class FileRegrouper {
+    private static final Logger LOG = LoggerFactory.getLogger(FileRegrouper.class);
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private final NodeContext node;
+
+    public FileRegrouper(NodeContext node) {
+        this.node = node;
+    }
+
+    /** Returns once the file {@code fileId} of {@code dataset} is not merged, if it exists. */
+    public void isolateFile(String dataset, long fileId) {
+        isolateFiles(dataset, input -> input.findMergedOwner(fileId).isPresent() ? Set.of(fileId) : Set.of());
+    }
+
+    /** Returns once no file that the commit of the open import {@code source} would replace is merged. */
+    public void isolateReplacedFiles(Import source) {
+        if (Boolean.TRUE.equals(source.files().replacesFiles())) {
+            isolateFiles(source.dataset(), source::listReplacedMergedFiles);
+        }
+    }
+
+    /** Merges each of {@code merges} into one chunk, passes those that have failed to {@code onFailure}, and returns whether any was merged. */
+    boolean mergeFiles(Dataset dataset, List<List<InputFile>> merges, Consumer<List<InputFile>> onFailure) {
+        return regroupFiles(
+                dataset,
+                merges.stream()
+                        .map(files -> new Plan(
+                                files,
+                                List.of(files.stream()
+                                        .mapToInt(InputFile::countFiles)
+                                        .sum())))
+                        .toList(),
+                (plan, error) -> {
+                    LOG.warn(
+                            "Merging the files from {} of dataset {} failed: {}",
+                            plan.files.getFirst().id(),
+                            dataset.name(),
+                            error.getMessage());
+                    onFailure.accept(plan.files);
+                });
+    }
+
+    private void isolateFiles(String name, Function<DatasetInput, Set<Long>> selector) {
+        for (int attemptCount = 0; attemptCount <= MAX_ATTEMPT_COUNT; attemptCount++) {
+            Dataset dataset = node.catalogClient().readLatest().datasets().get(name);
+            Set<Long> fileIds = dataset == null ? Set.of() : selector.apply(dataset.input());
+            if (dataset == null || fileIds.isEmpty()) {
+                return;
+            }
+            if (!dataset.input().edits().exports().isEmpty()) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "file " + Collections.min(fileIds) + " shares a chunk that export "
+                                + dataset.input().edits().exports().firstKey()
+                                + " is reading; retry when that has ended");
+            }
+            regroupFiles(
+                    dataset,
+                    fileIds.stream()
+                            .sorted()
+                            .flatMap(fileId -> dataset.input().findMergedOwner(fileId).stream())
+                            .distinct()
+                            .map(owner -> planSplit(owner, fileIds))
+                            .toList(),
+                    (plan, error) -> {
+                        throw new ApiException(
+                                ErrorCode.UNAVAILABLE,
+                                "the file shares chunk "
+                                        + plan.files
+                                                .getFirst()
+                                                .chunks()
+                                                .getFirst()
+                                                .blobName() + ", which cannot be split: " + error.getMessage());
+                    });
+        }
+        throw new ApiException(
+                ErrorCode.UNAVAILABLE,
+                "concurrent requests keep changing the files of the dataset; repeat the request");
+    }
+
+    private static Plan planSplit(InputFile owner, Set<Long> fileIds) {
+        List<Integer> fileCounts = new ArrayList<>();
+        for (long fileId = owner.id(); fileId < owner.id() + owner.countFiles(); fileId++) {
+            boolean startsPiece = fileCounts.isEmpty() || fileIds.contains(fileId) || fileIds.contains(fileId - 1);
+            fileCounts.add(startsPiece ? 1 : fileCounts.removeLast() + 1);
+        }
+        return new Plan(List.of(owner), fileCounts);
+    }
+
+    private boolean regroupFiles(Dataset dataset, List<Plan> plans, BiConsumer<Plan, ApiException> onFailure) {
+        if (plans.isEmpty()) {
+            return false;
+        }
+        Catalog catalog = node.getCatalog();
+        long ownerId = node.catalogClient()
+                .submitCommand(
+                        EditCommands.createOwner(dataset, node.scheduler().getRandomLong()));
+        AtomicInteger nextIndex = new AtomicInteger();
+        try {
+            List<Optional<MergeCommands.Regrouping>> results = node.tasks()
+                    .mapParallel(plans, Math.max(1, catalog.listWorkers().size()), plan -> {
+                        try {
+                            return Optional.of(rewriteFiles(dataset, ownerId, nextIndex, plan));
+                        } catch (ApiException error) {
+                            onFailure.accept(plan, error);
+                            return Optional.empty();
+                        }
+                    });
+            return node.catalogClient()
+                            .submitCommand(new MergeCommands.RegroupFiles(
+                                    ownerId,
+                                    dataset.name(),
+                                    results.stream().flatMap(Optional::stream).toList()))
+                    > 0;
+        } catch (ApiException error) {
+            Tasks.tryAction(
+                    "Aborting a merge",
+                    () -> node.catalogClient().submitCommand(new ImportCommands.AbortImport(ownerId)));
+            throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error);
+        }
+    }
+
+    private MergeCommands.Regrouping rewriteFiles(Dataset dataset, long ownerId, AtomicInteger nextIndex, Plan plan) {
+        Catalog catalog = node.getCatalog();
+        List<Chunk> chunks =
+                plan.files.stream().flatMap(file -> file.chunks().stream()).toList();
+        List<ChunkRewriter.Source> sources = chunks.stream()
+                .map(chunk -> ChunkRewriter.Source.fromChunk(
+                        catalog, new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT)))
+                .toList();
+        List<MergedFile> files = plan.files.stream()
+                .flatMap(file -> dataset.input().listMergedFiles(file).stream())
+                .toList();
+        List<MergeCommands.Piece> pieces = new ArrayList<>();
+        int start = 0;
+        for (int fileCount : plan.fileCounts) {
+            ChunkRewriter.Result result = ChunkRewriter.requestRewrite(
+                    node,
+                    new ChunkRewriter.Request(
+                            ownerId,
+                            nextIndex.getAndIncrement(),
+                            catalog.computeDatasetKey(dataset.name()),
+                            new InputReaders.ErasableChunk(chunks.getFirst(), SnapshotKey.NO_EDIT),
+                            sources,
+                            new long[] {
+                                files.get(start).firstRowId(),
+                                files.get(start + fileCount - 1).findEndRowId()
+                            }));
+            pieces.add(new MergeCommands.Piece(fileCount, result.chunk(), result.blobs()));
+            start += fileCount;
+        }
+        return new MergeCommands.Regrouping(plan.files.getFirst().id(), chunks, pieces);
+    }
+
+    /** Consecutive {@code files}, and the number of imported files in each new chunk. */
+    private record Plan(List<InputFile> files, List<Integer> fileCounts) {}
+}

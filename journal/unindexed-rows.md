@@ -1,0 +1,57 @@
+# Searching unindexed rows
+
+## Problem
+
+A morning's enrolment could not be found until the nightly build. The rows that the latest version lacks, the *tail*, are up to 0.5% of the
+dataset: 10 million rows at the lab, in up to 86,400 imports. They are not clustered, so every probe of a print must visit all of them.
+
+## Who searches them
+
+The figures are calculated for 400 workers and a print of 2,900 probes, with 15 µs per probe and index for its tables and descent.
+
+| Option | Calls per batch | Probes sent per print | Verdict |
+|---|--:|--:|---|
+| The replicas of each chunk, with an index per chunk | 400 | 300 MB | One enrolment per second makes 86,400 indexes: 1.3 s per probe |
+| The replicas, with one index per worker | 400 | 300 MB | Six times the traffic of the version's search, which calls 71 workers per probe. It needs relays, and a failover changes the rows of several indexes |
+| The worker of the shard that the upper tree assigns | none more | none more | A shuffle per import. The router's regions do not enclose the new rows, and a first import has no tree |
+| **One worker per segment of ids, which fetches the chunks** | 53 | 39 MB | Chosen |
+
+A segment fills half of the largest subtree, 190,000 rows of 64 dimensions at most. Any worker can serve any segment, so failover needs no replica of the cache,
+and costs the next worker one load. With a single owner per segment, 53 workers would carry the whole tail. Every 50 workers therefore hold a copy, and a receiving
+node always asks the same copy. Nothing is stored, and the catalog has no record of it.
+
+The tail is searched after the version, whose k-th distance among 200 times as many rows excludes nearly every code. Searching both at once would save a round
+trip, but each segment would then find and send its own k nearest.
+
+## Runs
+
+A worker holds a segment as a few *runs*: rows, columns and an index in the shard format, which the ordinary scan searches. New rows become a run of
+their own. A run is merged in the background with the later ones once it has at most eight times their rows.
+
+A request names ranges of ids and their row count, not chunks. It stays small with any number of imports, and runs survive the merging and compaction
+of their chunks. A worker that lacks rows asks for the chunks, which costs one more round trip per import. Reading them from its own catalog would have
+saved that, but a deleted unindexed row is erased within seconds, and a print that began earlier could then not be answered at its revision.
+
+Deletions and removed files become masks. A run serves only requests from its own edit revision on, and the row count exposes one that lacks a removed file.
+
+## Freshness
+
+| Option | Verdict |
+|---|---|
+| Acknowledge an import once every node has it, as a deletion does | Every enrolment takes 132 s while one node is down |
+| The clients send the import's revision | Helps only the client that enrolled |
+| **The query reads the leader's catalog** | Chosen. Concurrent queries share one log entry. Without a leader the query fails, since a silent omission would look like a person without a record |
+
+Delegates of a candidates request had to be at the receiver's revision, which one import per second makes rare. They now limit their snapshot
+to the receiver's last id, and compare the edit revision and the row count before they search.
+
+## A large tail
+
+The tail must fit the workers' cache. Above that, a scan of the chunks would be exact, but a print would time out and keep the cores from the build that ends
+the problem. The query instead submits a build and replies 503, which clients retry. Imports submit none, so a program that never sets the field sees no version
+that it did not ask for. After a rollback, or a failed or cancelled build, the operator decides.
+
+## A wrong answer that the simulation found
+
+The tree builder reorders its rows once they exceed a leaf, and the masks still assumed id order. Every scripted test had runs below 1,024 rows, and the
+row count matched. One seed of `DeletionFaultTest` returned the wrong neighbours.
