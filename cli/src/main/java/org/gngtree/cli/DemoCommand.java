@@ -20,6 +20,7 @@ import org.gngtree.cli.loopback.ClusterShape;
 import org.gngtree.cli.loopback.TemporaryCluster;
 import org.gngtree.cli.query.LocalQueries;
 import org.gngtree.cli.query.QueryFile;
+import org.gngtree.cli.query.ValueReader;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.generator.Distribution;
@@ -95,7 +96,7 @@ final class DemoCommand implements Callable<Integer> {
         console.printMessage(
                 "Comparing " + queries.size() + " kNN, radius and box queries with a full scan in this process");
         List<Answer> expectedAnswers = new ArrayList<>();
-        LocalQueries.scanRows(rows, DatasetSchema.createUnnamed(rows.getDimension()), queries, expectedAnswers::add);
+        LocalQueries.scanRows(rows, ValueReader.NONE, DatasetSchema.createUnnamed(rows.getDimension()), queries, expectedAnswers::add);
         long hitCount = 0;
         for (int index = 0; index < queries.size(); index++) {
             Answer expected = expectedAnswers.get(index);

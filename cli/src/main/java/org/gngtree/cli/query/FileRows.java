@@ -2,7 +2,13 @@ package org.gngtree.cli.query;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.PayloadDecoder;
+import org.gngtree.core.local.LocalIndex;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.core.attributes.AttributeRowSource;
 import org.gngtree.core.attributes.ColumnBuilder;
@@ -13,8 +19,9 @@ import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
 
 /** The rows of vector files, with their labels and attributes as payloads. */
-public record FileRows(VectorFiles files) implements AttributeRowSource {
+public record FileRows(VectorFiles files) implements AttributeRowSource, ValueReader {
     private static final int SAMPLE_ROW_COUNT = 256;
+    private static final int BLOCK_ROW_COUNT = 1024;
 
     @Override
     public int getDimension() {
@@ -62,6 +69,20 @@ public record FileRows(VectorFiles files) implements AttributeRowSource {
         files.readBlocksWithColumns(maxBlockRowCount, (block, values) -> {
             new PayloadEncoder(columns, values, block.getRowCount()).attachPayloads(block, 0);
             consumer.acceptBlock(block);
+        });
+    }
+
+    @Override
+ public void readValues(long[] sortedIds, List<ColumnSelector> columns, LocalIndex.ValueConsumer consumer) throws IOException {
+        readBlocks(BLOCK_ROW_COUNT, block -> {
+            int[] rows = IntStream.range(0, block.getRowCount()).filter(row -> Arrays.binarySearch(sortedIds, block.getId(row)) >= 0).toArray();
+            long[] ids = Arrays.stream(rows).mapToLong(block::getId).toArray();
+            Map<String, AttributeColumn> values = PayloadDecoder.decodeColumns(listColumns(), block, rows);
+            for (ColumnSelector column : columns) {
+                if (values.containsKey(column.key())) {
+                    consumer.acceptValues(column, ids, values.get(column.key()));
+                }
+            }
         });
     }
 }

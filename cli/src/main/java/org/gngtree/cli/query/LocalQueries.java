@@ -30,9 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the queries of a file in this process, with the validation and the limits of a cluster. */
 public final class LocalQueries {
-    /** A local index has no history, so every local answer names the first version. */
-    private static final long VERSION = 1;
-
+    /** The hits whose labels and attributes are read in one pass over the ids of an index. */
+    private static final int MAX_PENDING_HIT_COUNT = 100_000;
     /** Small enough for a block to stay in a core's cache while all queries scan it. */
     private static final int SCAN_BLOCK_BYTES = 512 << 10;
 
@@ -45,19 +44,21 @@ public final class LocalQueries {
             List<QueryFile.Line> lines,
             int threadCount,
             int batchSize,
-            Consumer<Answer> answers)
+            Consumer<Answer> consumer)
             throws IOException {
         List<Query> queries = translateQueries(lines, index.getDimension());
         List<RowFilter> filters = parseFilters(lines, schema, index::checkFilter);
+        LocalAnswers answers = new LocalAnswers(lines, schema, index::readValues, MAX_PENDING_HIT_COUNT, consumer);
         for (int start = 0, end; start < queries.size(); start = end) {
             end = findBatchEnd(queries, filters, start, batchSize);
             long startNanos = System.nanoTime();
             List<Hits> hits = index.searchBatch(queries.subList(start, end), filters.get(start), threadCount);
             long nanosPerQuery = (System.nanoTime() - startNanos) / hits.size();
             for (int queryIndex = start; queryIndex < end; queryIndex++) {
-                answers.accept(createAnswer(lines.get(queryIndex), hits.get(queryIndex - start), nanosPerQuery));
+                answers.addAnswer(queryIndex, hits.get(queryIndex - start), nanosPerQuery);
             }
         }
+        answers.flushAnswers();
     }
 
     private static int findBatchEnd(List<Query> queries, List<RowFilter> filters, int start, int batchSize) {
@@ -74,14 +75,15 @@ public final class LocalQueries {
         return Math.max(end, start + 1);
     }
 
-    /** Evaluates all queries in one pass over the rows. An answer's elapsed time is that of its own arithmetic. */
+    /** Evaluates all queries in one pass over the rows. An answer's elapsed time is that of its own arithmetic. Labels and attributes take a second pass. */
     public static void scanRows(
-            RowSource rows, DatasetSchema schema, List<QueryFile.Line> lines, Consumer<Answer> answers)
+            RowSource rows, ValueReader values, DatasetSchema schema, List<QueryFile.Line> lines, Consumer<Answer> consumer)
             throws IOException {
         List<FullScan> scans = translateQueries(lines, rows.getDimension()).stream()
                 .map(FullScan::new)
                 .toList();
         List<RowFilter> filters = parseFilters(lines, schema, _ -> {});
+        LocalAnswers answers = new LocalAnswers(lines, schema, values, Long.MAX_VALUE, consumer);
         long[] elapsedNanos = new long[scans.size()];
         rows.readBlocks(SCAN_BLOCK_BYTES / (rows.getDimension() * Float.BYTES), block -> {
             Map<RowFilter, BitSet> selectedRows =
@@ -94,10 +96,10 @@ public final class LocalQueries {
             });
         });
         for (int queryIndex = 0; queryIndex < scans.size(); queryIndex++) {
-            answers.accept(
-                    createAnswer(lines.get(queryIndex), scans.get(queryIndex).getHits(), elapsedNanos[queryIndex]));
-        }
-    }
+answers.addAnswer(queryIndex, scans.get(queryIndex).getHits(), elapsedNanos[queryIndex]);
+}
+answers.flushAnswers();
+}
 
     private static Map<RowFilter, BitSet> selectRows(
             List<RowFilter> filters, List<ColumnSelector> columns, RowBlock block) throws IOException {
@@ -131,10 +133,6 @@ public final class LocalQueries {
     private static List<Query> translateQueries(List<QueryFile.Line> lines, int dimension) {
         return lines.stream()
                 .map(line -> line.applyAction(request -> {
-                    if (request.attributes() != null) {
-                        throw new IllegalArgumentException(
-                                "'attributes' needs a cluster; local answers have only ids and distances");
-                    }
                     Query query = QueryParser.parseQuery(request);
                     query.checkDimension(dimension);
                     return query;
@@ -142,12 +140,4 @@ public final class LocalQueries {
                 .toList();
     }
 
-    private static Answer createAnswer(QueryFile.Line line, Hits hits, long elapsedNanos) {
-        if (hits.ids().length > Query.MAX_HIT_COUNT) {
-            throw new CommandFailure(
-                    line.location() + ": the query has more than " + Query.MAX_HIT_COUNT
-                            + " hits; to page through them, add a \"limit\", and set \"after_id\" to the largest id of the previous page");
-        }
-        return new Answer(VERSION, hits.ids(), hits.squaredDistances(), elapsedNanos / 1e9);
-    }
 }

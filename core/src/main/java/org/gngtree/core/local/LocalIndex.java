@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -146,6 +148,11 @@ public final class LocalIndex implements Closeable {
         return hits;
     }
 
+    /** Passes the {@code columns} of the rows {@code sortedIds} to {@code consumer}, in any order. It reads the ids of all rows once. */
+    public void readValues(long[] sortedIds, List<ColumnSelector> columns, ValueConsumer consumer) throws IOException {
+        shards.readValues(sortedIds, columns, consumer);
+    }
+
     /** Each task can find as many hits as the whole answer holds, so the memory limits their number. */
     private int chooseTaskCount(int[] shardIndexes, Query query, int threadCount) {
         long rowCount = Arrays.stream(shardIndexes)
@@ -175,5 +182,11 @@ public final class LocalIndex implements Closeable {
     @Override
     public void close() throws IOException {
         shards.close();
+    }
+
+    /** Receives the values of one column for the rows {@code ids}. */
+    @FunctionalInterface
+    public interface ValueConsumer {
+        void acceptValues(ColumnSelector column, long[] ids, AttributeColumn values);
     }
 }

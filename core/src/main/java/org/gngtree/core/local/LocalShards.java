@@ -6,7 +6,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.gngtree.core.attributes.ColumnSelector;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -40,6 +43,9 @@ import org.gngtree.core.shard.ShardIndex;
  * index that does not fit even then is read for every query that needs it. Thread-safe.
  */
 final class LocalShards implements Closeable {
+    /** A bit set of these bits of the requested ids rejects nearly all other rows without a binary search. */
+    private static final int LOW_ID_MASK = (1 << 24) - 1;
+
     private final Path directory;
     private final Manifest manifest;
     private final ShardRouter router;
@@ -213,6 +219,25 @@ final class LocalShards implements Closeable {
             masks.put(index, latest.mask);
         }
         return masks;
+    }
+
+    /** See {@link LocalIndex#readValues}. */
+    void readValues(long[] sortedIds, List<ColumnSelector> columns, LocalIndex.ValueConsumer consumer) throws IOException {
+        BitSet lowIdBits = new BitSet();
+        Arrays.stream(sortedIds).forEach(id -> lowIdBits.set((int) id & LOW_ID_MASK));
+        for (int shard = 0; shard < rowFiles.size(); shard++) {
+            ShardIndex index = shard < residentIndexes.size() ? residentIndexes.get(shard) : readIndex(shard);
+            long[] ids = index.getIds(0, index.getRowCount());
+            int[] rows = IntStream.range(0, ids.length)
+                    .filter(row -> lowIdBits.get((int) ids[row] & LOW_ID_MASK) && Arrays.binarySearch(sortedIds, ids[row]) >= 0)
+                    .toArray();
+            long[] foundIds = Arrays.stream(rows).mapToLong(row -> ids[row]).toArray();
+            for (ColumnSelector column : rows.length == 0 ? List.<ColumnSelector>of() : columns) {
+                consumer.acceptValues(column, foundIds, LocalShard.readFile(
+                        LocalIndex.getIndexPath(directory, shard),
+                        file -> new ShardAttributes(index, name -> index.readColumn(name, file)).readValues(column, rows)));
+            }
+        }
     }
 
     private ShardIndex readIndex(int shard) throws IOException {
