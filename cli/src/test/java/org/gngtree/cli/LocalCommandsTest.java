@@ -63,6 +63,32 @@ class LocalCommandsTest {
         runInProcess("local", "build", rows, "--output", index).assertFailure(index.toString());
     }
 
+    @Test
+    void answersHaveTheLabelsAndTheNamedAttributesOfTheirHits() throws IOException {
+        Path index = directory.resolve("index");
+        Path table = Files.writeString(
+                directory.resolve("rows.csv"),
+                "x,y,name,key,day\n0.5,0.5,a,1152921504606846977,2020-01-02\n9.5,9.5,b,7,2021-03-04\n1.5,1.5,c,,\n");
+        Path queries = Files.writeString(directory.resolve("queries.jsonl"), """
+                {"type": "knn", "vector": [2, 2], "k": 2, "attributes": ["key", "Day"]}
+                {"type": "box", "lower": [9, 9], "upper": [10, 10]}
+                """);
+        String label = "--label-column=name";
+        String key = "--attribute-column=key";
+        String day = "--attribute-column=day";
+        runInProcess("local", "build", table, label, key, day, "--output", index).assertSuccess();
+
+        for (CommandResult result : List.of(
+                runInProcess("local", "query", index, "--file", queries),
+                runInProcess("local", "scan", table, label, key, day, "--file", queries))) {
+            assertThat(result.assertSuccess().out().lines()).satisfiesExactly(
+                    first -> assertThat(first).contains("\"labels\":[\"c\",\"a\"]", "\"key\":[null,1152921504606846977],\"Day\":[null,\"2020-01-02\"]"),
+                    second -> assertThat(second).contains("\"labels\":[\"b\"]").doesNotContain("attributes"));
+        }
+        Files.writeString(queries, "{\"type\": \"knn\", \"vector\": [2, 2], \"k\": 2, \"attributes\": [\"absent\"]}");
+        runInProcess("local", "query", index, "--file", queries).assertFailure("attribute 'absent' is unknown");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
     void readsQueriesWithByteOrderMarkCrlfAndBlankLines(String charset) throws IOException {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.time.Duration;
 import java.util.Arrays;
+import org.gngtree.api.QueryRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +143,23 @@ class CandidatesTest {
     }
 
     @Test
+    void laggingNodeAcceptsTheColumnOfAnAcknowledgedImport() {
+        scenario.runChecks(this::importRows, () -> {
+            for (String method : List.of("leader.sync", "catalog.fetch")) {
+                scenario.cluster.getNetwork().delayCalls("worker-0"::equals, method, Duration.ofSeconds(3));
+            }
+            addColumn("site");
+            addColumn("finger");
+            assertThat(findCandidates(groupBy("finger"))).isEmpty();
+
+            addColumn("hand");
+            addColumn("year");
+            QueryRequest query = QueryRequest.createKnn(new float[] {0}, 1).withAttributes(List.of("year"));
+            assertThat(scenario.callApi(api -> api.runQuery(DATASET, query)).attributes()).containsOnlyKeys("year");
+        });
+    }
+
+    @Test
     void invalidRequestsNameTheirField() {
         scenario.runChecks(
                 this::importRows,
@@ -174,6 +193,18 @@ class CandidatesTest {
     private List<Candidate> findCandidates(CandidatesRequest.Builder request) {
         return scenario.callApi(api -> api.findCandidates(DATASET, request.build()))
                 .candidates();
+    }
+
+    /** Imports one row with the integer attribute {@code name} through the coordinator. */
+    private void addColumn(String name) {
+        DatasetSchema schema = new DatasetSchema(
+                1, List.of(), null, List.of(new AttributeDefinition(name, AttributeDefinition.Type.INTEGER)), false);
+        scenario.client.callNode(scenario.cluster.getNode("coordinator-0"), api -> {
+            long importId = api.beginImport(DATASET, new ImportRequest(1, 0).withSchema(schema), name).id();
+            api.uploadChunk(importId, 0, null, Buffers.encode(Float.BYTES, buffer -> buffer.putFloat(name.hashCode())));
+            api.uploadColumns(importId, 0, new ChunkColumns(null, Map.of(name, List.of(1L))));
+            return api.commitImport(importId, 1);
+        });
     }
 
     private void importRows() {

@@ -147,7 +147,7 @@ public final class DatasetHistory {
         answers.add(new RecordedAnswer(source, request, answer));
     }
 
-    /** Records the reply to a request for the latest version that groups by label. */
+    /** Records the reply to a request for the latest version. */
     public void recordCandidates(String source, CandidatesRequest request, CandidateList reply, long minVersion) {
         trace.require(
                 reply.version() >= minVersion,
@@ -291,7 +291,7 @@ public final class DatasetHistory {
     private void checkCandidates(RecordedCandidates recorded, @Nullable BuildStatus build) {
         List<ImportedFile> files =
                 listSearchedFiles(recorded.source, recorded.reply, recorded.request.includeUnindexed(), build);
-        String expected = ApiJson.MAPPER.writeValueAsString(ReferenceVotes.rankLabels(input, files, recorded.request));
+        String expected = ApiJson.MAPPER.writeValueAsString(ReferenceVotes.rankGroups(input, files, recorded.request));
         String actual = ApiJson.MAPPER.writeValueAsString(recorded.reply.candidates());
         trace.require(
                 expected.equals(actual),

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.Filter;
+import org.gngtree.api.GroupBy;
 import org.gngtree.simulation.runtime.SimulationRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,15 @@ public final class RowAttributes {
     /** Records that the dataset has {@link #COLUMNS}, so that filters may name them. */
     public void acknowledgeColumns() {
         areColumnsAcknowledged = true;
+    }
+
+    /** Returns the label, one attribute or two, depending on {@code variant} and on whether the dataset has {@link #COLUMNS}. */
+    public GroupBy selectGroupBy(int variant) {
+        return switch (areColumnsAcknowledged ? variant % 4 : 0) {
+            case 1 -> GroupBy.fromColumn("person");
+            case 3 -> GroupBy.fromColumns(List.of("key", "enrolled"));
+            default -> GroupBy.fromColumn("label");
+        };
     }
 
     /** Draws a filter whose operands are the values of rows below {@code endId}. */
@@ -118,7 +128,7 @@ public final class RowAttributes {
         return new Term(Map.of(column, Map.of("exists", false)), id -> findValue(column, id) == null);
     }
 
-    private @Nullable Object findValue(String column, long id) {
+    @Nullable Object findValue(String column, long id) {
         if (column.equals("label")) {
             return labelFinder.apply(id);
         }

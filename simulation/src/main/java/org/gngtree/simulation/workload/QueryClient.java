@@ -11,7 +11,6 @@ import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
-import org.gngtree.api.GroupBy;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
@@ -133,7 +132,7 @@ public final class QueryClient {
         }
     }
 
-    /** Asks a random node for the labels that are near some vectors, which can take several batches. */
+    /** Asks a random node for the groups that are near some vectors, which can take several batches. */
     void sendRandomCandidatesRequest() {
         sendCandidatesRequest(false);
     }
@@ -141,7 +140,7 @@ public final class QueryClient {
     private void sendCandidatesRequest(boolean includesUnindexed) {
         float[][] vectors = new float[random.drawChance(0.05) ? 300 : random.nextInt(1, 8)][];
         Arrays.setAll(vectors, _ -> drawProbe());
-        CandidatesRequest request = CandidatesRequest.createBuilder(vectors, GroupBy.fromColumn("label"))
+        CandidatesRequest request = CandidatesRequest.createBuilder(vectors, dataset.getInput().getAttributes().selectGroupBy(vectors.length))
                 .setK((int) random.drawLogUniform(1, 20))
                 .setLimit(random.nextInt(1, 100))
                 .setMaxDistance(random.nextBoolean() ? null : random.drawLogUniform(1, 4000) / 1000.0)

@@ -7,14 +7,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
 import org.gngtree.api.Candidate;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.system.history.Operation;
 
-/** Compares a candidate list, which groups by label and includes the matches, with the votes of the reference scans. */
+/** Compares a candidate list, which groups by one column and includes the matches, with the votes of the reference scans. */
 final class CandidateCheck {
     private CandidateCheck() {}
 
@@ -22,14 +22,18 @@ final class CandidateCheck {
     static void compareCandidates(
             Operation operation, DatasetRows rows, Function<QueryRequest, ReferenceScan> scanner, Report report) {
         List<QueryRequest> queries = operation.parseQueries();
-        // The labels of the workload differ only in ASCII characters, so their natural order is that of code points.
-        Map<String, List<long[]>> matchesByLabel = IntStream.range(0, queries.size())
-                .boxed()
-                .flatMap(index ->
-                        scanner.apply(queries.get(index)).listIds().stream().map(id -> new long[] {index, id}))
-                .collect(Collectors.groupingBy(match -> rows.getLabel(match[1]), TreeMap::new, Collectors.toList()));
-        matchesByLabel.remove("");
-        List<Candidate> expected = matchesByLabel.entrySet().stream()
+        CandidatesRequest request = operation.parseBody(CandidatesRequest.class);
+        String column = Objects.requireNonNull(request.groupBy()).columns().getFirst();
+        // The labels of the workload differ only in ASCII characters, and its keys have equally many digits, so the order of their
+        // strings is that of the values.
+        Map<Object, List<long[]>> matchesByValue = new TreeMap<>(Comparator.comparing(Object::toString));
+        for (int index = 0; index < queries.size(); index++) {
+            for (long id : scanner.apply(queries.get(index)).listIds()) {
+                long[] match = {index, id};
+                rows.findValue(column, id).ifPresent(value -> matchesByValue.computeIfAbsent(value, _ -> new ArrayList<>()).add(match));
+            }
+        }
+        List<Candidate> expected = matchesByValue.entrySet().stream()
                 .map(group -> new Candidate(
                         group.getKey(),
                         group.getValue().stream()
@@ -37,8 +41,7 @@ final class CandidateCheck {
                                 .size(),
                         group.getValue().toArray(long[][]::new)))
                 .sorted(Comparator.comparingInt(candidate -> -candidate.score()))
-                .limit(Objects.requireNonNull(
-                        operation.parseBody(CandidatesRequest.class).limit()))
+.limit(Objects.requireNonNull(request.limit()))
                 .toList();
         if (!expected.isEmpty()) {
             report.countCase(Property.EXACT_CANDIDATES);

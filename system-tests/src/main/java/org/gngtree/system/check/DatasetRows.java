@@ -41,6 +41,11 @@ public record DatasetRows(int dimension, List<RowSegment> segments) implements R
                 .orElse("");
     }
 
+    /** See {@link org.gngtree.system.history.RowBatch#findValue}. */
+    Optional<Object> findValue(String column, long rowId) {
+        return findSegment(rowId).map(segment -> segment.rows().findValue(column, rowId - segment.firstId()));
+    }
+
     @Override
     public int getDimension() {
         return dimension;

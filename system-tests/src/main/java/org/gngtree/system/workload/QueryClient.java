@@ -36,6 +36,8 @@ final class QueryClient {
 
     private static final int FILTERED_BATCH_SIZE = 4;
 
+    private static final List<String> GROUP_COLUMNS = List.of("label", "key", "enrolled");
+
     /** Only the first is valid without attribute columns. */
     private static final List<Filter> FILTERS = List.of(
             Filter.fromJson("{\"label\": {\"exists\": false}}"),
@@ -85,14 +87,14 @@ final class QueryClient {
                         .withMinRevision(first.minRevision())));
     }
 
-    /** Ranks the labels near a few probes. Each label belongs to one row, so a repeated probe gives the higher scores. */
+    /** Ranks the labels, keys or dates near a few probes. Each label belongs to one row, so a repeated probe gives the higher scores. */
     void findCandidates() throws InterruptedException {
         float[][] vectors = Stream.generate(() -> pool.createProbe(random.nextInt(CANDIDATE_PROBE_COUNT)))
                 .limit(1 + random.nextInt(MAX_BATCH_SIZE))
                 .toArray(float[][]::new);
         QueryRequest versioned = chooseVersion(QueryRequest.createKnn(vectors[0], CANDIDATE_K));
         sendWithFailover(session.requests()
-                .findCandidates(CandidatesRequest.createBuilder(vectors, GroupBy.fromColumn("label"))
+                .findCandidates(CandidatesRequest.createBuilder(vectors, GroupBy.fromColumn(GROUP_COLUMNS.get(hasSeenLabels ? vectors.length % GROUP_COLUMNS.size() : 0)))
                         .setK(CANDIDATE_K)
                         .setLimit(PAGE_SIZE)
                         .setIncludeMatches(true)

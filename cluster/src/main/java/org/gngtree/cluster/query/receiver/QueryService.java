@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.gngtree.api.DatasetSchema;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.gngtree.api.Answer;
@@ -155,7 +157,7 @@ public final class QueryService {
     private List<Answer> scanInput(String dataset, List<QueryRequest> requests, RequestMemory memory) {
         long startNanoTime = node.scheduler().getNanoTime();
         List<Query> queries = QueryParser.parseQueries(requests);
-        Snapshot snapshot = takeSnapshot(dataset, requests.getFirst());
+        Snapshot snapshot = lookUpSnapshot(dataset, requests.getFirst(), _ -> {});
         checkDimensions(snapshot, dataset, queries, "queries");
         List<AttributeDefinition> attributes = resolveAttributes(snapshot.catalog(), dataset, requests.getFirst());
         List<Hits> hits = InputScan.scanInput(
@@ -193,8 +195,13 @@ public final class QueryService {
 
     /** Returns the snapshot that {@code scope} names. */
     public Snapshot takeSnapshot(String dataset, QueryRequest scope, Deadline deadline) {
-        return findLocalSnapshot(dataset, scope)
-                .orElseGet(() -> deadline.runWithDeadline(() -> takeSnapshot(dataset, scope)));
+        return takeSnapshot(dataset, scope, _ -> {}, deadline);
+    }
+
+    /** The same, from the latest catalog if {@code schemaCheck} refuses the schema in this node's, which may lack a new column. */
+    public Snapshot takeSnapshot(String dataset, QueryRequest scope, Consumer<DatasetSchema> schemaCheck, Deadline deadline) {
+        return findLocalSnapshot(dataset, scope, schemaCheck)
+                .orElseGet(() -> deadline.runWithDeadline(() -> lookUpSnapshot(dataset, scope, schemaCheck)));
     }
 
     /**
@@ -304,21 +311,21 @@ public final class QueryService {
         return answers;
     }
 
-    /** Returns what {@link #takeSnapshot} would return if that needs no call to a coordinator. */
-    private Optional<Snapshot> findLocalSnapshot(String dataset, QueryRequest request) {
+    /** Returns what {@link #lookUpSnapshot} would return if that needs no call to a coordinator. */
+    private Optional<Snapshot> findLocalSnapshot(String dataset, QueryRequest request, Consumer<DatasetSchema> schemaCheck) {
         return includesUnindexed(request)
                 ? Optional.empty()
                 : catalogReader.tryLookUp(
-                        dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request));
+                        dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request, schemaCheck));
     }
 
     /** Returns the snapshot that {@code request} selects. */
-    private Snapshot takeSnapshot(String dataset, QueryRequest request) {
+    private Snapshot lookUpSnapshot(String dataset, QueryRequest request, Consumer<DatasetSchema> schemaCheck) {
         if (includesUnindexed(request)) {
             updateCatalog();
         }
         return catalogReader.lookUp(
-                dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request));
+                dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request, schemaCheck));
     }
 
     /** Only the leader knows every acknowledged import. */
@@ -348,7 +355,7 @@ public final class QueryService {
         }
     }
 
-    private Snapshot selectSnapshot(Catalog catalog, String dataset, QueryRequest request) {
+    private Snapshot selectSnapshot(Catalog catalog, String dataset, QueryRequest request, Consumer<DatasetSchema> schemaCheck) {
         Long minVersion = request.minVersion();
         Dataset current = catalog.requireDataset(dataset);
         if (minVersion != null && current.lastVersionNumber() < minVersion) {
@@ -369,6 +376,8 @@ public final class QueryService {
                             + catalog.getDatasetRevision(dataset));
         }
         FilterParser.checkColumns(request.filter(), current.getSchema());
+ resolveAttributes(catalog, dataset, request);
+ schemaCheck.accept(current.getSchema());
         return includesUnindexed(request)
                 ? Snapshot.fromCatalogWithUnindexed(catalog, dataset)
                 : Snapshot.fromCatalog(catalog, dataset, request.version());
