@@ -96,7 +96,12 @@ final class DemoCommand implements Callable<Integer> {
         console.printMessage(
                 "Comparing " + queries.size() + " kNN, radius and box queries with a full scan in this process");
         List<Answer> expectedAnswers = new ArrayList<>();
-        LocalQueries.scanRows(rows, ValueReader.NONE, DatasetSchema.createUnnamed(rows.getDimension()), queries, expectedAnswers::add);
+        LocalQueries.scanRows(
+                rows,
+                ValueReader.NONE,
+                DatasetSchema.createUnnamed(rows.getDimension()),
+                queries,
+                expectedAnswers::add);
         long hitCount = 0;
         for (int index = 0; index < queries.size(); index++) {
             Answer expected = expectedAnswers.get(index);

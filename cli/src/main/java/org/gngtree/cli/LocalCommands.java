@@ -109,7 +109,7 @@ final class LocalCommands {
         boolean needsColumns = queries.stream().anyMatch(line -> line.request().filter() != null);
         LocalQueries.scanRows(
                 new ProgressRowSource(needsColumns ? new FileRows(rows) : rows, console, "scan"),
- new FileRows(rows),
+                new FileRows(rows),
                 rows.getSchema(),
                 queries,
                 console::printJsonLine);

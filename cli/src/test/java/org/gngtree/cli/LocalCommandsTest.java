@@ -76,14 +76,21 @@ class LocalCommandsTest {
         String label = "--label-column=name";
         String key = "--attribute-column=key";
         String day = "--attribute-column=day";
-        runInProcess("local", "build", table, label, key, day, "--output", index).assertSuccess();
+        runInProcess("local", "build", table, label, key, day, "--output", index)
+                .assertSuccess();
 
         for (CommandResult result : List.of(
                 runInProcess("local", "query", index, "--file", queries),
                 runInProcess("local", "scan", table, label, key, day, "--file", queries))) {
-            assertThat(result.assertSuccess().out().lines()).satisfiesExactly(
-                    first -> assertThat(first).contains("\"labels\":[\"c\",\"a\"]", "\"key\":[null,1152921504606846977],\"Day\":[null,\"2020-01-02\"]"),
-                    second -> assertThat(second).contains("\"labels\":[\"b\"]").doesNotContain("attributes"));
+            assertThat(result.assertSuccess().out().lines())
+                    .satisfiesExactly(
+                            first -> assertThat(first)
+                                    .contains(
+                                            "\"labels\":[\"c\",\"a\"]",
+                                            "\"key\":[null,1152921504606846977],\"Day\":[null,\"2020-01-02\"]"),
+                            second -> assertThat(second)
+                                    .contains("\"labels\":[\"b\"]")
+                                    .doesNotContain("attributes"));
         }
         Files.writeString(queries, "{\"type\": \"knn\", \"vector\": [2, 2], \"k\": 2, \"attributes\": [\"absent\"]}");
         runInProcess("local", "query", index, "--file", queries).assertFailure("attribute 'absent' is unknown");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.util.Arrays;
-import org.gngtree.api.QueryRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.api.GroupBy;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -155,7 +155,8 @@ class CandidatesTest {
             addColumn("hand");
             addColumn("year");
             QueryRequest query = QueryRequest.createKnn(new float[] {0}, 1).withAttributes(List.of("year"));
-            assertThat(scenario.callApi(api -> api.runQuery(DATASET, query)).attributes()).containsOnlyKeys("year");
+            assertThat(scenario.callApi(api -> api.runQuery(DATASET, query)).attributes())
+                    .containsOnlyKeys("year");
         });
     }
 
@@ -200,7 +201,8 @@ class CandidatesTest {
         DatasetSchema schema = new DatasetSchema(
                 1, List.of(), null, List.of(new AttributeDefinition(name, AttributeDefinition.Type.INTEGER)), false);
         scenario.client.callNode(scenario.cluster.getNode("coordinator-0"), api -> {
-            long importId = api.beginImport(DATASET, new ImportRequest(1, 0).withSchema(schema), name).id();
+            long importId = api.beginImport(DATASET, new ImportRequest(1, 0).withSchema(schema), name)
+                    .id();
             api.uploadChunk(importId, 0, null, Buffers.encode(Float.BYTES, buffer -> buffer.putFloat(name.hashCode())));
             api.uploadColumns(importId, 0, new ChunkColumns(null, Map.of(name, List.of(1L))));
             return api.commitImport(importId, 1);

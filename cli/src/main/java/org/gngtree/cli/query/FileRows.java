@@ -6,14 +6,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.gngtree.core.attributes.AttributeColumn;
-import org.gngtree.core.attributes.PayloadDecoder;
-import org.gngtree.core.local.LocalIndex;
 import org.gngtree.cluster.column.DatasetColumns;
+import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeRowSource;
 import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.attributes.PayloadDecoder;
 import org.gngtree.core.attributes.PayloadEncoder;
+import org.gngtree.core.local.LocalIndex;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
@@ -73,9 +73,12 @@ public record FileRows(VectorFiles files) implements AttributeRowSource, ValueRe
     }
 
     @Override
- public void readValues(long[] sortedIds, List<ColumnSelector> columns, LocalIndex.ValueConsumer consumer) throws IOException {
+    public void readValues(long[] sortedIds, List<ColumnSelector> columns, LocalIndex.ValueConsumer consumer)
+            throws IOException {
         readBlocks(BLOCK_ROW_COUNT, block -> {
-            int[] rows = IntStream.range(0, block.getRowCount()).filter(row -> Arrays.binarySearch(sortedIds, block.getId(row)) >= 0).toArray();
+            int[] rows = IntStream.range(0, block.getRowCount())
+                    .filter(row -> Arrays.binarySearch(sortedIds, block.getId(row)) >= 0)
+                    .toArray();
             long[] ids = Arrays.stream(rows).mapToLong(block::getId).toArray();
             Map<String, AttributeColumn> values = PayloadDecoder.decodeColumns(listColumns(), block, rows);
             for (ColumnSelector column : columns) {

@@ -40,7 +40,12 @@ final class LocalAnswers {
     private long pendingHitCount;
 
     /** Fails if a line names an attribute that {@code schema} lacks. */
-    LocalAnswers(List<QueryFile.Line> lines, DatasetSchema schema, ValueReader reader, long maxPendingHitCount, Consumer<Answer> consumer) {
+    LocalAnswers(
+            List<QueryFile.Line> lines,
+            DatasetSchema schema,
+            ValueReader reader,
+            long maxPendingHitCount,
+            Consumer<Answer> consumer) {
         this.lines = lines;
         this.reader = reader;
         this.maxPendingHitCount = maxPendingHitCount;
@@ -75,7 +80,10 @@ final class LocalAnswers {
         Map<ColumnSelector, Map<Long, @Nullable Object>> values = new HashMap<>();
         pendingColumns.forEach(column -> values.put(column, new HashMap<>()));
         if (!pendingColumns.isEmpty()) {
-            long[] sortedIds = pendingAnswers.stream().flatMapToLong(answer -> Arrays.stream(answer.hits.ids())).sorted().toArray();
+            long[] sortedIds = pendingAnswers.stream()
+                    .flatMapToLong(answer -> Arrays.stream(answer.hits.ids()))
+                    .sorted()
+                    .toArray();
             reader.readValues(sortedIds, List.copyOf(pendingColumns), (column, ids, found) -> {
                 for (int index = 0; index < ids.length; index++) {
                     Objects.requireNonNull(values.get(column)).put(ids[index], found.getJsonValue(index));
@@ -91,13 +99,25 @@ final class LocalAnswers {
     private Answer createAnswer(PendingAnswer pending, Map<ColumnSelector, Map<Long, @Nullable Object>> values) {
         long[] ids = pending.hits.ids();
         List<String> labels = hasLabels
-                ? listValues(values.get(ColumnSelector.LABEL), ids).stream().map(label -> Objects.toString(label, "")).toList()
+                ? listValues(values.get(ColumnSelector.LABEL), ids).stream()
+                        .map(label -> Objects.toString(label, ""))
+                        .toList()
                 : null;
         Map<String, List<@Nullable Object>> named = new LinkedHashMap<>();
         for (AttributeDefinition attribute : pending.attributes) {
             named.put(attribute.name(), listValues(values.get(DatasetColumns.toSelector(attribute)), ids));
         }
-        return new Answer(VERSION, ids, pending.hits.squaredDistances(), labels, named.isEmpty() ? null : named, pending.elapsedNanos / 1e9, null, null, null, null);
+        return new Answer(
+                VERSION,
+                ids,
+                pending.hits.squaredDistances(),
+                labels,
+                named.isEmpty() ? null : named,
+                pending.elapsedNanos / 1e9,
+                null,
+                null,
+                null,
+                null);
     }
 
     private static List<@Nullable Object> listValues(@Nullable Map<Long, @Nullable Object> valuesById, long[] ids) {

@@ -12,7 +12,6 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.Filter;
 import org.gngtree.api.QueryBatchRequest;
-import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.query.FilterParser;
 import org.gngtree.cluster.query.QueryParser;
@@ -77,7 +76,11 @@ public final class LocalQueries {
 
     /** Evaluates all queries in one pass over the rows. An answer's elapsed time is that of its own arithmetic. Labels and attributes take a second pass. */
     public static void scanRows(
-            RowSource rows, ValueReader values, DatasetSchema schema, List<QueryFile.Line> lines, Consumer<Answer> consumer)
+            RowSource rows,
+            ValueReader values,
+            DatasetSchema schema,
+            List<QueryFile.Line> lines,
+            Consumer<Answer> consumer)
             throws IOException {
         List<FullScan> scans = translateQueries(lines, rows.getDimension()).stream()
                 .map(FullScan::new)
@@ -96,10 +99,10 @@ public final class LocalQueries {
             });
         });
         for (int queryIndex = 0; queryIndex < scans.size(); queryIndex++) {
-answers.addAnswer(queryIndex, scans.get(queryIndex).getHits(), elapsedNanos[queryIndex]);
-}
-answers.flushAnswers();
-}
+            answers.addAnswer(queryIndex, scans.get(queryIndex).getHits(), elapsedNanos[queryIndex]);
+        }
+        answers.flushAnswers();
+    }
 
     private static Map<RowFilter, BitSet> selectRows(
             List<RowFilter> filters, List<ColumnSelector> columns, RowBlock block) throws IOException {
@@ -139,5 +142,4 @@ answers.flushAnswers();
                 }))
                 .toList();
     }
-
 }

@@ -11,5 +11,6 @@ public interface ValueReader {
     /** The reader of rows without labels and attributes. */
     ValueReader NONE = (_, _, _) -> {};
 
-    void readValues(long[] sortedIds, List<ColumnSelector> columns, LocalIndex.ValueConsumer consumer) throws IOException;
+    void readValues(long[] sortedIds, List<ColumnSelector> columns, LocalIndex.ValueConsumer consumer)
+            throws IOException;
 }

@@ -64,7 +64,11 @@ public final class CandidateService implements CandidatesApi {
                         .cancelOnDisconnect(RequestContext.getCurrent());
                 RequestMemory ownMemory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS)) {
             Voting voting = startVoting(
-                    queries.takeSnapshot(dataset, query.scope(), schema -> GroupColumns.resolveColumns(query.groupBy(), schema, /* hasLabels= */ true), deadline),
+                    queries.takeSnapshot(
+                            dataset,
+                            query.scope(),
+                            schema -> GroupColumns.resolveColumns(query.groupBy(), schema, /* hasLabels= */ true),
+                            deadline),
                     query,
                     deadline,
                     RequestMemory.findCurrent().orElse(ownMemory));

@@ -8,8 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
-import org.gngtree.core.attributes.ColumnSelector;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,6 +18,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.cells.CellFile;
@@ -222,20 +222,26 @@ final class LocalShards implements Closeable {
     }
 
     /** See {@link LocalIndex#readValues}. */
-    void readValues(long[] sortedIds, List<ColumnSelector> columns, LocalIndex.ValueConsumer consumer) throws IOException {
+    void readValues(long[] sortedIds, List<ColumnSelector> columns, LocalIndex.ValueConsumer consumer)
+            throws IOException {
         BitSet lowIdBits = new BitSet();
         Arrays.stream(sortedIds).forEach(id -> lowIdBits.set((int) id & LOW_ID_MASK));
         for (int shard = 0; shard < rowFiles.size(); shard++) {
             ShardIndex index = shard < residentIndexes.size() ? residentIndexes.get(shard) : readIndex(shard);
             long[] ids = index.getIds(0, index.getRowCount());
             int[] rows = IntStream.range(0, ids.length)
-                    .filter(row -> lowIdBits.get((int) ids[row] & LOW_ID_MASK) && Arrays.binarySearch(sortedIds, ids[row]) >= 0)
+                    .filter(row -> lowIdBits.get((int) ids[row] & LOW_ID_MASK)
+                            && Arrays.binarySearch(sortedIds, ids[row]) >= 0)
                     .toArray();
             long[] foundIds = Arrays.stream(rows).mapToLong(row -> ids[row]).toArray();
             for (ColumnSelector column : rows.length == 0 ? List.<ColumnSelector>of() : columns) {
-                consumer.acceptValues(column, foundIds, LocalShard.readFile(
-                        LocalIndex.getIndexPath(directory, shard),
-                        file -> new ShardAttributes(index, name -> index.readColumn(name, file)).readValues(column, rows)));
+                consumer.acceptValues(
+                        column,
+                        foundIds,
+                        LocalShard.readFile(
+                                LocalIndex.getIndexPath(directory, shard),
+                                file -> new ShardAttributes(index, name -> index.readColumn(name, file))
+                                        .readValues(column, rows)));
             }
         }
     }

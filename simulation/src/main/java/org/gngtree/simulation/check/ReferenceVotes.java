@@ -11,8 +11,8 @@ import org.gngtree.api.Candidate;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.GroupBy;
 import org.gngtree.api.ImportedFile;
-import org.jspecify.annotations.Nullable;
 import org.gngtree.api.QueryRequest;
+import org.jspecify.annotations.Nullable;
 
 /** The candidates for a request, by the definition of the API and without any code of the system. */
 final class ReferenceVotes {
@@ -24,8 +24,9 @@ final class ReferenceVotes {
         double maxDistance = Objects.requireNonNullElse(request.maxDistance(), Double.POSITIVE_INFINITY);
         long[] rowIds = input.listIds(files, request.filter());
         GroupBy groupBy = Objects.requireNonNull(request.groupBy());
-        SortedMap<List<@Nullable Object>, List<long[]>> matchesByGroup = new TreeMap<>(
-                (first, second) -> Arrays.compare(first.toArray(), second.toArray(), Comparator.nullsFirst(ReferenceVotes::compareValues)));
+        SortedMap<List<@Nullable Object>, List<long[]>> matchesByGroup =
+                new TreeMap<>((first, second) -> Arrays.compare(
+                        first.toArray(), second.toArray(), Comparator.nullsFirst(ReferenceVotes::compareValues)));
         for (int index = 0; index < vectors.length; index++) {
             QueryRequest query = QueryRequest.createKnn(vectors[index], Objects.requireNonNull(request.k()));
             long[] ids = ReferenceScan.scanRows(input.getValues(), vectors[index].length, rowIds, query).stream()
@@ -39,12 +40,18 @@ final class ReferenceVotes {
                     values.add("".equals(value) ? null : value);
                 }
                 if (values.stream().anyMatch(Objects::nonNull)) {
-                    matchesByGroup.computeIfAbsent(values, _ -> new ArrayList<>()).add(new long[] {index, id});
+                    matchesByGroup
+                            .computeIfAbsent(values, _ -> new ArrayList<>())
+                            .add(new long[] {index, id});
                 }
             }
         }
         return matchesByGroup.entrySet().stream()
-                .map(group -> createCandidate(groupBy.isList() ? group.getKey() : Objects.requireNonNull(group.getKey().getFirst()), group.getValue()))
+                .map(group -> createCandidate(
+                        groupBy.isList()
+                                ? group.getKey()
+                                : Objects.requireNonNull(group.getKey().getFirst()),
+                        group.getValue()))
                 .sorted(Comparator.comparingInt(Candidate::score).reversed())
                 .limit(Objects.requireNonNull(request.limit()))
                 .toList();
@@ -52,7 +59,9 @@ final class ReferenceVotes {
 
     private static int compareValues(Object first, Object second) {
         return first instanceof String text
-                ? Arrays.compare(text.codePoints().toArray(), ((String) second).codePoints().toArray())
+                ? Arrays.compare(
+                        text.codePoints().toArray(),
+                        ((String) second).codePoints().toArray())
                 : Long.compare((Long) first, (Long) second);
     }
 

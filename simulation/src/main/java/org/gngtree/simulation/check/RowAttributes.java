@@ -128,7 +128,8 @@ public final class RowAttributes {
         return new Term(Map.of(column, Map.of("exists", false)), id -> findValue(column, id) == null);
     }
 
-    @Nullable Object findValue(String column, long id) {
+    @Nullable
+    Object findValue(String column, long id) {
         if (column.equals("label")) {
             return labelFinder.apply(id);
         }

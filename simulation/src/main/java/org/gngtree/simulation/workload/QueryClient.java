@@ -140,7 +140,8 @@ public final class QueryClient {
     private void sendCandidatesRequest(boolean includesUnindexed) {
         float[][] vectors = new float[random.drawChance(0.05) ? 300 : random.nextInt(1, 8)][];
         Arrays.setAll(vectors, _ -> drawProbe());
-        CandidatesRequest request = CandidatesRequest.createBuilder(vectors, dataset.getInput().getAttributes().selectGroupBy(vectors.length))
+        CandidatesRequest request = CandidatesRequest.createBuilder(
+                        vectors, dataset.getInput().getAttributes().selectGroupBy(vectors.length))
                 .setK((int) random.drawLogUniform(1, 20))
                 .setLimit(random.nextInt(1, 100))
                 .setMaxDistance(random.nextBoolean() ? null : random.drawLogUniform(1, 4000) / 1000.0)

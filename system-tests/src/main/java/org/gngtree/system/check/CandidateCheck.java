@@ -1,5 +1,6 @@
 package org.gngtree.system.check;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +8,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.ArrayList;
 import org.gngtree.api.Candidate;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
@@ -24,13 +24,17 @@ final class CandidateCheck {
         List<QueryRequest> queries = operation.parseQueries();
         CandidatesRequest request = operation.parseBody(CandidatesRequest.class);
         String column = Objects.requireNonNull(request.groupBy()).columns().getFirst();
-        // The labels of the workload differ only in ASCII characters, and its keys have equally many digits, so the order of their
+        // The labels of the workload differ only in ASCII characters, and its keys have equally many digits, so the
+        // order of their
         // strings is that of the values.
         Map<Object, List<long[]>> matchesByValue = new TreeMap<>(Comparator.comparing(Object::toString));
         for (int index = 0; index < queries.size(); index++) {
             for (long id : scanner.apply(queries.get(index)).listIds()) {
                 long[] match = {index, id};
-                rows.findValue(column, id).ifPresent(value -> matchesByValue.computeIfAbsent(value, _ -> new ArrayList<>()).add(match));
+                rows.findValue(column, id)
+                        .ifPresent(value -> matchesByValue
+                                .computeIfAbsent(value, _ -> new ArrayList<>())
+                                .add(match));
             }
         }
         List<Candidate> expected = matchesByValue.entrySet().stream()
@@ -41,7 +45,7 @@ final class CandidateCheck {
                                 .size(),
                         group.getValue().toArray(long[][]::new)))
                 .sorted(Comparator.comparingInt(candidate -> -candidate.score()))
-.limit(Objects.requireNonNull(request.limit()))
+                .limit(Objects.requireNonNull(request.limit()))
                 .toList();
         if (!expected.isEmpty()) {
             report.countCase(Property.EXACT_CANDIDATES);

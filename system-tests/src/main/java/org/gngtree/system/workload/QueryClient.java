@@ -94,7 +94,10 @@ final class QueryClient {
                 .toArray(float[][]::new);
         QueryRequest versioned = chooseVersion(QueryRequest.createKnn(vectors[0], CANDIDATE_K));
         sendWithFailover(session.requests()
-                .findCandidates(CandidatesRequest.createBuilder(vectors, GroupBy.fromColumn(GROUP_COLUMNS.get(hasSeenLabels ? vectors.length % GROUP_COLUMNS.size() : 0)))
+                .findCandidates(CandidatesRequest.createBuilder(
+                                vectors,
+                                GroupBy.fromColumn(
+                                        GROUP_COLUMNS.get(hasSeenLabels ? vectors.length % GROUP_COLUMNS.size() : 0)))
                         .setK(CANDIDATE_K)
                         .setLimit(PAGE_SIZE)
                         .setIncludeMatches(true)

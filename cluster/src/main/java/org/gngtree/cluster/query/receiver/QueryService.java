@@ -8,12 +8,12 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.gngtree.api.DatasetSchema;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.Filter;
@@ -199,7 +199,8 @@ public final class QueryService {
     }
 
     /** The same, from the latest catalog if {@code schemaCheck} refuses the schema in this node's, which may lack a new column. */
-    public Snapshot takeSnapshot(String dataset, QueryRequest scope, Consumer<DatasetSchema> schemaCheck, Deadline deadline) {
+    public Snapshot takeSnapshot(
+            String dataset, QueryRequest scope, Consumer<DatasetSchema> schemaCheck, Deadline deadline) {
         return findLocalSnapshot(dataset, scope, schemaCheck)
                 .orElseGet(() -> deadline.runWithDeadline(() -> lookUpSnapshot(dataset, scope, schemaCheck)));
     }
@@ -312,11 +313,14 @@ public final class QueryService {
     }
 
     /** Returns what {@link #lookUpSnapshot} would return if that needs no call to a coordinator. */
-    private Optional<Snapshot> findLocalSnapshot(String dataset, QueryRequest request, Consumer<DatasetSchema> schemaCheck) {
+    private Optional<Snapshot> findLocalSnapshot(
+            String dataset, QueryRequest request, Consumer<DatasetSchema> schemaCheck) {
         return includesUnindexed(request)
                 ? Optional.empty()
                 : catalogReader.tryLookUp(
-                        dataset, request.knownGeneration(), catalog -> selectSnapshot(catalog, dataset, request, schemaCheck));
+                        dataset,
+                        request.knownGeneration(),
+                        catalog -> selectSnapshot(catalog, dataset, request, schemaCheck));
     }
 
     /** Returns the snapshot that {@code request} selects. */
@@ -355,7 +359,8 @@ public final class QueryService {
         }
     }
 
-    private Snapshot selectSnapshot(Catalog catalog, String dataset, QueryRequest request, Consumer<DatasetSchema> schemaCheck) {
+    private Snapshot selectSnapshot(
+            Catalog catalog, String dataset, QueryRequest request, Consumer<DatasetSchema> schemaCheck) {
         Long minVersion = request.minVersion();
         Dataset current = catalog.requireDataset(dataset);
         if (minVersion != null && current.lastVersionNumber() < minVersion) {
@@ -376,8 +381,8 @@ public final class QueryService {
                             + catalog.getDatasetRevision(dataset));
         }
         FilterParser.checkColumns(request.filter(), current.getSchema());
- resolveAttributes(catalog, dataset, request);
- schemaCheck.accept(current.getSchema());
+        resolveAttributes(catalog, dataset, request);
+        schemaCheck.accept(current.getSchema());
         return includesUnindexed(request)
                 ? Snapshot.fromCatalogWithUnindexed(catalog, dataset)
                 : Snapshot.fromCatalog(catalog, dataset, request.version());
