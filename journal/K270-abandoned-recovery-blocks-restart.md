@@ -1,16 +1,27 @@
-# K270: an abandoned recovery blocks the restart of the other coordinators
+# K270: an abandoned recovery blocked the restart of the other coordinators
 
 **Found by** a comparison of the fault tests with those of 0.4.0. `AbandonedRecoveryTest` required there that the two other coordinators commit after their restart.
-With that assertion restored, no leader is elected within 90 s.
+With that assertion restored, no leader was elected within 90 s.
 
 **Cause.** A restarted coordinator needs the replies of all three voters, since one disk may be an old copy. In 0.4.0 the member with the abandoned recovery replied, and counted as an empty disk.
-It now has [another cluster id](cluster-identity.md), so the transport refuses it. No data is lost, and an empty data directory in its place ends the wait.
+It now has [another cluster id](cluster-identity.md), so the transport refused it.
 
-**Open.** Neither option was built.
+**Fix.** `--force-recovery` stores the former cluster id and log position (`FormerCluster`). Until the adoption deletes that file, the member answers the polls of the former coordinators as
+*departed*. The transport serves them no other method, and sends no request over such a connection. A poll counts a departed member as one lost disk if another log is higher than its former
+one and no member names it as a witness. Otherwise it counts as no reply.
 
-| Option | Obstacle |
+**Why no histories mix.** The reply has no entry, vote or term of the new cluster, and the member stores nothing from the request. It equals an empty disk that is erased after each poll,
+which the rejoin rules already tolerate. A fence and a stored claim only restrict later votes and acknowledgements, and a departed member casts none. For the same reason it is not part of the
+majority that stores a removal. Its real position and its own claim are in the reply, so a member that was replaced meanwhile is ignored like any former machine.
+
+| Option | Result |
 |---|---|
-| Count the refusal as the reply of an empty disk | A complete poll skips the fence, and relies on each replier having stored the name claims. A refusing process has checked none, so the real voter may run at another address and hold a vote that an old copy has forgotten |
-| Let the member answer the polls of its former cluster until it is adopted | It needs two identities on the transport, and a second store for terms and claims. `RejoinModel` must explore that first |
+| Count the transport's refusal as an empty disk | Not built. A refusal is cached for 5 s and has no claim, and an adopted recovery would revive the former cluster |
+| Answer with a second store of terms and claims | The first analysis assumed this was necessary. It is not, as shown above |
+| Answer with the whole former state, marked as damaged | Not built. Its applied ranges or an epoch of an earlier release could stop the running members, and an uncommitted last entry would be a vote floor that nobody reaches |
+| **Answer as a lost disk, beside a higher log only** | Chosen. The manual recovers the highest log, so a recovery that follows it never revives coordinators whose directories were not moved aside |
 
-**Test.** `AbandonedRecoveryTest.restartedMajorityCommitsBesideAbandonedRecovery` is an expected failure. The other cases require that a majority which keeps running commits.
+**Limit.** A member that was restored from a backup has no former cluster on its disk, so the others wait for it as for a voter that is down.
+
+**Tests.** `AbandonedRecoveryTest` has the assertion of 0.4.0 again, and two cases in which the former cluster must keep waiting. `RejoinModel` has the departed reply.
+`ForcedRecoveryIT` covers the transport, with TLS.

@@ -63,7 +63,9 @@ Only the model's default bounds were explored with these rules. A run of three l
 
 Each of the releases 0.1.0 to 0.4.0 ran three coordinators and three workers through two forced recoveries, of which a coordinator and a worker missed the second.
 After the upgrade, each opened as one cluster, with `node add` for that coordinator. A restore then took 21-23 s from `--restore` to three voters, including the
-8 s in which the workers search for their former leader. That is one run per release, on loopback on a shared, busy machine. No adoption of more than seven nodes was run.
+8 s in which the workers search for their former leader. That is one run per release, on loopback on a shared, busy machine.
+`ForcedRecoveryIT` adopts nine processes, with a power loss within `--force-recovery`, after it, within `adopt` and between the two `node add`.
+`AdoptionTest` simulates 40 workers, and `AdoptCommandTest` calls 101 HTTP stubs at once.
 
 An independent tester then followed the manual on real processes, with kills and pauses in each step, and found [K275](K275-adoption-of-a-test-cluster.md).
 Two histories with 123,000 requests and 22 faults, 7 of them forced recoveries on the leader's log, had no violation. An old copy of a sole voter that was adopted while
@@ -74,7 +76,7 @@ about 35 nodes on 8 cores; an earlier run without the optimizing compiler took 2
 
 ## Costs and limits
 
-- A recovery takes two more commands. Restarted coordinators wait for a member whose recovery was abandoned as for any voter that is down; in 0.4.0 it answered their polls.
+- A recovery takes two more commands. A member whose recovery is not adopted [still answers the polls](K270-abandoned-recovery-blocks-restart.md) of its former cluster.
 - A disk copy from before the adoption belongs to the former cluster, and needs the command again. Locally it equals a node that the operator has left out.
 - `adopt` vouches for a sole voter. Run against an old copy of that voter's disk while the other coordinators are down, it lets the copy lead, and only the workers' markers stop it.
 - The code hardly shrank: in `raft` and `membership`, adoption and restore take nearly as many lines as the inference that they replace (about 700). The gain is that the remaining rules are decidable.

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.NodeCluster;
 import org.gngtree.api.NodeRole;
@@ -28,6 +30,7 @@ class AdoptCommandTest {
 
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<String> adoptedNames = new CopyOnWriteArrayList<>();
+    private volatile CountDownLatch pendingAdoptions = new CountDownLatch(0);
 
     @TempDir
     Path directory;
@@ -52,11 +55,30 @@ class AdoptCommandTest {
         result.assertFailure("no node was changed", "coordinator-0 has another cluster.json");
     }
 
+    /** No server replies before all have received their adoption. */
+    @Test
+    void callsAllWorkersAtOnce() throws IOException {
+        List<NodeConfiguration> nodes = new ArrayList<>(List.of(
+                startNode(new NodeCluster("coordinator-0", NodeRole.COORDINATOR, RESTORED_ID, CONFIGURED_ID, true))));
+        for (int index = 0; index < 100; index++) {
+            nodes.add(startNode(
+                    new NodeCluster("worker-" + index, NodeRole.WORKER, CONFIGURED_ID, CONFIGURED_ID, false)));
+        }
+        pendingAdoptions = new CountDownLatch(nodes.size());
+
+        runAdoption(nodes).assertSuccess();
+
+        assertThat(adoptedNames).doesNotHaveDuplicates().hasSize(101);
+    }
+
     private CommandResult runAdoption(UUID coordinatorConfiguredId) throws IOException {
-        List<NodeConfiguration> nodes = List.of(
+        return runAdoption(List.of(
                 startNode(new NodeCluster(
                         "coordinator-0", NodeRole.COORDINATOR, RESTORED_ID, coordinatorConfiguredId, true)),
-                startNode(new NodeCluster("worker-0", NodeRole.WORKER, CONFIGURED_ID, CONFIGURED_ID, false)));
+                startNode(new NodeCluster("worker-0", NodeRole.WORKER, CONFIGURED_ID, CONFIGURED_ID, false))));
+    }
+
+    private CommandResult runAdoption(List<NodeConfiguration> nodes) throws IOException {
         new ClusterConfiguration(1, CONFIGURED_ID, null, null, null, nodes).write(directory);
         return CommandResult.runInProcess("adopt", RESTORED_ID, "--configuration", directory);
     }
@@ -68,11 +90,14 @@ class AdoptCommandTest {
             try (exchange) {
                 if (exchange.getRequestMethod().equals("PUT")) {
                     adoptedNames.add(state.name());
-                    exchange.sendResponseHeaders(204, -1);
+                    pendingAdoptions.countDown();
+                    exchange.sendResponseHeaders(pendingAdoptions.await(1, TimeUnit.MINUTES) ? 204 : 409, -1);
                 } else {
                     exchange.sendResponseHeaders(200, 0);
                     exchange.getResponseBody().write(ApiJson.MAPPER.writeValueAsBytes(state));
                 }
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
             }
         });
         server.start();

@@ -171,6 +171,10 @@ public final class NodeServer {
                         ? HistoryMarker.findClusterId(disk.listFiles()).orElse(configuration.clusterId())
                         : LogRecovery.readClusterId(logOptions));
         var transport = new NettyTransport(transportOptions);
+        RatisLog log = logOptions == null ? null : new RatisLog(logOptions);
+        if (log != null) {
+            transport.setFormerPeerCheck(log::isFormerPeer);
+        }
         String endpoint = configuration.getEndpoint(node);
         var clusterNode = new ClusterNode(
                 new NodeDescriptor(
@@ -182,7 +186,7 @@ public final class NodeServer {
                         disk,
                         AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE)),
                         identity),
-                logOptions == null ? null : new RatisLog(logOptions));
+                log);
         transport.setRegistrationCheck(clusterNode::isRegisteredAt);
         transport.setUsableLevels(clusterNode::getUsableFeatureLevels);
         if (tls != null) {

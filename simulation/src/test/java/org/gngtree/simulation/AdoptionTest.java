@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.gngtree.api.AdoptionRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -66,6 +68,41 @@ class AdoptionTest {
 
             scripted.convergence.awaitNodes();
             assertThat(getClusterId()).isEqualTo(scripted.cluster.getLogGroup().getClusterId());
+        });
+    }
+
+    @Test
+    void fortyWorkersKeepTheirRowsThroughPowerLossesDuringTheAdoption() {
+        ScriptedCluster large = new ScriptedCluster(40, 3);
+        large.runUnchecked(() -> {
+            large.importer.uploadDistinctRows(500);
+            large.builds.awaitBuild(large.builds.submitBuild(large.dataset));
+            large.importer.uploadDistinctRows(100);
+            List<SimulatedNode> workers = large.cluster.listNodes(SimulatedNode::isWorker);
+            List<SimulatedNode> coordinators = large.cluster.listNodes(node -> !node.isWorker());
+            coordinators.forEach(node -> node.getMachine().cutPower());
+            large.cluster.getLogGroup().forceRecovery();
+            coordinators.forEach(large.cluster::startNode);
+            coordinators.forEach(large::adoptCluster);
+
+            // The first round leaves less than half of the workers in the new cluster, and the second one more.
+            for (List<SimulatedNode> adopters : List.of(workers.subList(0, 15), workers.subList(15, 25))) {
+                adopters.forEach(large::adoptCluster);
+                large.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+                large.cluster.getNodes().forEach(large.cluster::startNode);
+                large.client.sleep(SETTLING_TIME);
+            }
+            large.adoptCluster();
+
+            large.convergence.awaitNodes();
+            BuildStatus build = large.builds.awaitBuild(large.builds.submitBuild(large.dataset));
+            assertThat(build.state()).isEqualTo(BuildState.COMMITTED);
+            assertThat(build.rowCount()).isEqualTo(600);
+            assertThat(workers)
+                    .extracting(node -> large.client
+                            .callNode(node, ClusterApi::getNodeCluster)
+                            .clusterId())
+                    .containsOnly(large.cluster.getLogGroup().getClusterId());
         });
     }
 

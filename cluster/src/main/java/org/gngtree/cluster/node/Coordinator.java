@@ -48,7 +48,11 @@ import org.slf4j.LoggerFactory;
 final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final RpcMethod<byte[], byte[]> PEER_MESSAGE = RpcMethod.define(
-            "log.message", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(2), byte[].class, byte[].class);
+            ReplicatedLog.PEER_METHOD_NAME,
+            RpcMethod.Purpose.CONTROL,
+            Duration.ofMinutes(2),
+            byte[].class,
+            byte[].class);
     private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
 

@@ -10,8 +10,8 @@ import org.apache.ratis.util.FileUtils;
 import org.gngtree.core.io.DurableFiles;
 
 /**
- * Creates a cluster with a new id, whose only voter is one stopped coordinator. No node of the former cluster exchanges a
- * message with it, so a recovery that is given up has no effect. See journal/cluster-identity.md.
+ * Creates a cluster with a new id, whose only voter is one stopped coordinator. No entry or vote passes between it and the
+ * former cluster, so a recovery that is given up has no effect. See journal/cluster-identity.md.
  */
 public final class LogRecovery {
     private LogRecovery() {}
@@ -40,6 +40,9 @@ public final class LogRecovery {
             throw new IOException(
                     "the Raft log in %s is damaged after position (%s); force the recovery on another coordinator if its log is longer, or repeat this command to drop the later entries"
                             .formatted(options.directory(), position));
+        }
+        if (FormerCluster.readFile(storage.getLayout()).isEmpty()) {
+            new FormerCluster(storage.getLayout().getClusterId(), position).writeFile(storage.getLayout());
         }
         // No crash may leave a sole voter in the former cluster, or the former voters in the new one.
         storage.markDamaged();

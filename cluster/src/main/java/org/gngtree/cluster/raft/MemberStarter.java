@@ -10,7 +10,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.apache.ratis.server.RaftServer;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +40,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private boolean hasSufficientPoll;
     private volatile boolean isAdopted;
     private volatile MemberStorage storage;
+    private volatile @Nullable FormerCluster formerCluster;
     private volatile @Nullable RatisMember member;
 
     MemberStarter(RatisOptions options, ReplicatedLog.Peers peers, Consumer<Throwable> failureHandler)
@@ -49,6 +49,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
         this.failureHandler = failureHandler;
         storage = MemberStorage.openStorage(options, false);
         LogRecovery.checkRecoveryCompleted(options, storage);
+        formerCluster = FormerCluster.readFile(storage.getLayout()).orElse(null);
         generations = new MemberGenerations(options);
         writeProbe = new TermWriteProbe(StorageLayout.fromOptions(options));
         poller = new PeerPoller(options, peers, this, generations, writeProbe);
@@ -102,11 +103,17 @@ final class MemberStarter implements PeerPoller.LocalMember {
                 }
                 moveStorage(clusterId);
             }
+            forgetFormerCluster();
             isAdopted = true;
             return true;
         } finally {
             pollLock.unlock();
         }
+    }
+
+    private void forgetFormerCluster() throws IOException {
+        formerCluster = null;
+        FormerCluster.deleteFile(storage.getLayout());
     }
 
     private synchronized void moveStorage(UUID clusterId) throws IOException {
@@ -131,10 +138,8 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     /** Returns once a majority of the voters has stored this member's claims, so that every later leader has them. */
     void publishClaims() {
-        Predicate<PollResult> hasMajority = result ->
-                2 * result.getMissingNames().size() < result.getVoters().size();
-        PollResult poll = poller.pollMembers(0, hasMajority);
-        if (!hasMajority.test(poll)) {
+        PollResult poll = poller.pollMembers(0, PollResult::hasMajorityStoredClaims);
+        if (!poll.hasMajorityStoredClaims()) {
             throw new UncheckedIOException(new IOException("the voters " + poll.getMissingNames() + " did not reply"));
         }
     }
@@ -188,6 +193,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
                 options.name(),
                 poll.getMaxTerm(),
                 poll.describePositions());
+        forgetFormerCluster();
         if (poll.requiresDamageMarker(options.name())) {
             storage.markDamaged();
         }
@@ -213,6 +219,11 @@ final class MemberStarter implements PeerPoller.LocalMember {
     @Override
     public UUID getClusterId() {
         return storage.getLayout().getClusterId();
+    }
+
+    @Override
+    public Optional<FormerCluster> findFormerCluster(UUID clusterId) {
+        return Optional.ofNullable(formerCluster).filter(former -> former.id().equals(clusterId));
     }
 
     @Override
@@ -243,7 +254,6 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     @Override
     public void observePeer(PeerMessage message, boolean reconnected) {
-
         RatisMember started = member;
         if (findContradiction(message).isPresent()) {
             recordWitness(message);
@@ -264,7 +274,6 @@ final class MemberStarter implements PeerPoller.LocalMember {
             try {
                 storage.addWitness(message.sender().name());
                 if (isStarted()) {
-
                     failureHandler.accept(new IOException(contradiction));
                 }
             } catch (IOException exception) {

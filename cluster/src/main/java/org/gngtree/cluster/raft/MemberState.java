@@ -35,6 +35,10 @@ record MemberState(
         return new MemberState(term, position, voters, previousVoters, newIntegrity, appliedRanges, witnesses);
     }
 
+    boolean hasDeparted() {
+        return integrity == Integrity.DEPARTED;
+    }
+
     boolean hasSoleVoter() {
         return voters.size() == 1 && previousVoters.isEmpty();
     }
@@ -64,6 +68,8 @@ record MemberState(
     enum Integrity {
         /** The log was erased or a repair dropped entries, and the member has not caught up since. */
         DAMAGED,
+        /** The member has left by a forced recovery that is not adopted. Its position is that of its {@link FormerCluster}. */
+        DEPARTED,
         /** The disk may be an old copy. */
         UNVERIFIED,
         /** The log is empty because the member awaits the first entry of a new group. The disk may be an old copy. */

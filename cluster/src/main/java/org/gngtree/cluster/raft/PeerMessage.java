@@ -30,13 +30,15 @@ record PeerMessage(
     static final int FORMAT_VERSION = 3;
     private static final CBORMapper MAPPER = new CBORMapper();
 
-    static PeerMessage fromBytes(byte[] bytes, UUID expectedClusterId) {
-        PeerMessage message = MAPPER.readValue(bytes, PeerMessage.class);
-        if (message.formatVersion != FORMAT_VERSION || !expectedClusterId.equals(message.clusterId)) {
+    static PeerMessage fromBytes(byte[] bytes) {
+        return MAPPER.readValue(bytes, PeerMessage.class);
+    }
+
+    void checkOrigin(UUID expectedClusterId) {
+        if (formatVersion != FORMAT_VERSION || !expectedClusterId.equals(clusterId)) {
             throw new IllegalArgumentException("peer message has formatVersion %d and clusterId %s; expected %d and %s"
-                    .formatted(message.formatVersion, message.clusterId, FORMAT_VERSION, expectedClusterId));
+                    .formatted(formatVersion, clusterId, FORMAT_VERSION, expectedClusterId));
         }
-        return message;
     }
 
     byte[] toBytes() {

@@ -66,13 +66,16 @@ final class PeerPoller {
 
     /** Returns whether {@code name} did not reply to the latest poll. */
     boolean isUnresponsive(String name) {
-        Map<String, PeerMessage> replies = latestReplies;
-        return replies != null && !name.equals(options.name()) && !replies.containsKey(name);
+        return latestReplies != null
+                && !name.equals(options.name())
+                && findReply(name).isEmpty();
     }
 
     /** Returns the reply of {@code name} to the latest poll. */
     Optional<PeerMessage> findReply(String name) {
-        return Optional.ofNullable(latestReplies).map(replies -> replies.get(name));
+        return Optional.ofNullable(latestReplies)
+                .map(replies -> replies.get(name))
+                .filter(reply -> !reply.state().hasDeparted());
     }
 
     /** Returns the slowest durable write of a term among the members of the latest poll. */
@@ -145,7 +148,17 @@ final class PeerPoller {
     }
 
     byte[] answerRequest(byte[] bytes) throws IOException {
-        PeerMessage request = PeerMessage.fromBytes(bytes, localMember.getClusterId());
+        PeerMessage request = PeerMessage.fromBytes(bytes);
+        Optional<FormerCluster> former = localMember.findFormerCluster(request.clusterId());
+        if (former.isPresent()) {
+            // The claims to other names may stem from the configuration of the recovery.
+            return createMessage(
+                    former.get().id(),
+                    former.get().createState(request.minTerm()),
+                    Map.of(options.name(), generations.getClaim(options.name())),
+                    0);
+        }
+        request.checkOrigin(localMember.getClusterId());
         if (request.sender().name().equals(options.name())) {
             throw new IOException("received a poll from another coordinator named " + options.name());
         }
@@ -157,12 +170,15 @@ final class PeerPoller {
     }
 
     private PeerMessage acceptReply(Member destination, byte[] bytes, long minTerm) {
-        PeerMessage reply = PeerMessage.fromBytes(bytes, localMember.getClusterId());
+        PeerMessage reply = PeerMessage.fromBytes(bytes);
+        reply.checkOrigin(localMember.getClusterId());
         if (!reply.sender().name().equals(destination.name()) || reply.state().term() < minTerm) {
             throw new IllegalStateException("reply is from %s in term %d; expected %s in term %d or later"
                     .formatted(reply.sender().name(), reply.state().term(), destination.name(), minTerm));
         }
-        observeSender(reply);
+        if (!reply.state().hasDeparted()) {
+            observeSender(reply);
+        }
         return reply;
     }
 
@@ -186,14 +202,19 @@ final class PeerPoller {
     }
 
     private byte[] createMessage(long minTerm) {
+        return createMessage(
+                localMember.getClusterId(), localMember.getState(), generations.getStoredClaims(), minTerm);
+    }
+
+    private byte[] createMessage(UUID clusterId, MemberState state, Map<String, NameClaim> claims, long minTerm) {
         return new PeerMessage(
                         PeerMessage.FORMAT_VERSION,
-                        localMember.getClusterId(),
+                        clusterId,
                         options.getLocalMember(),
                         generations.getIncarnation(),
                         localMember.isStarted(),
-                        localMember.getState(),
-                        generations.getStoredClaims(),
+                        state,
+                        claims,
                         options.getMemberNames(),
                         writeProbe.getWriteDuration().toMillis(),
                         minTerm)
@@ -203,6 +224,9 @@ final class PeerPoller {
     /** This process's member. */
     interface LocalMember {
         UUID getClusterId();
+
+        /** Returns the cluster whose polls this member still answers, if it has {@code clusterId}. */
+        Optional<FormerCluster> findFormerCluster(UUID clusterId);
 
         boolean isStarted();
 

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.raft;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +17,8 @@ import org.gngtree.cluster.raft.MemberState.Integrity;
  * functions of those states.
  *
  * @param localName the polling member
- * @param states another member that is {@link MemberState#isSetAsideBy set aside} is listed as {@link MemberState#LOST}
+ * @param states another member that is {@link MemberState#isSetAsideBy set aside} is listed as {@link MemberState#LOST}.
+ *     So is a departed one whose recovery is abandoned; any other departed member is omitted
  * @param configuredNames the members in the options, except those removed for good; they form the group while every log is empty
  */
 record PollResult(String localName, Map<String, MemberState> states, List<String> configuredNames) {
@@ -24,12 +26,25 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
             "stop all coordinators and run 'gngtree coordinator --force-recovery' on the one with the highest log position";
 
     static PollResult fromReplies(String localName, Map<String, MemberState> replies, List<String> configuredNames) {
-        Map<String, MemberState> states = new TreeMap<>(replies);
-        states.replaceAll((name, state) ->
-                !name.equals(localName) && replies.values().stream().anyMatch(state::isSetAsideBy)
-                        ? MemberState.LOST
-                        : state);
+        Map<String, MemberState> states = new TreeMap<>();
+        replies.forEach((name, state) -> {
+            if (!state.hasDeparted()) {
+                boolean isSetAside =
+                        !name.equals(localName) && replies.values().stream().anyMatch(state::isSetAsideBy);
+                states.put(name, isSetAside ? MemberState.LOST : state);
+            } else if (isRecoveryAbandoned(name, state, replies.values())) {
+                states.put(name, MemberState.LOST.withIntegrity(Integrity.DEPARTED));
+            }
+        });
         return new PollResult(localName, states, configuredNames);
+    }
+
+    /** The operator recovers the highest log or, after a conflict, that of a witness. */
+    private static boolean isRecoveryAbandoned(String name, MemberState departed, Collection<MemberState> states) {
+        return states.stream()
+                        .anyMatch(state ->
+                                !state.hasDeparted() && departed.position().isBefore(state.position()))
+                && states.stream().noneMatch(state -> state.witnesses().contains(name));
     }
 
     /** Returns the operator's steps for the conflict between the members {@code name} and {@code otherName}. */
@@ -63,6 +78,13 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
                 .filter(name -> !states.containsKey(name))
                 .distinct()
                 .toList();
+    }
+
+    /** Returns whether a majority of the voters has stored the claims of the poll. */
+    boolean hasMajorityStoredClaims() {
+        long departedCount =
+                states.values().stream().filter(MemberState::hasDeparted).count();
+        return 2 * (getMissingNames().size() + departedCount) < getVoters().size();
     }
 
     /** Returns whether the best log contains every committed entry, even if one disk is stale. */
@@ -187,6 +209,7 @@ record PollResult(String localName, Map<String, MemberState> states, List<String
 
     private boolean hasLostEntries(MemberState state) {
         return state.integrity() == Integrity.DAMAGED
+                || state.hasDeparted()
                 || isSuperseded(state)
                 || (state.position().equals(LogPosition.EMPTY) && state.integrity() == Integrity.UNVERIFIED)
                 || (state.hasSoleVoter()

@@ -71,6 +71,15 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         return callStarter(starter -> starter.adoptCluster(clusterId));
     }
 
+    /** Returns whether this member answers the polls of {@code address} in the {@link FormerCluster} {@code clusterId}. */
+    public boolean isFormerPeer(UUID clusterId, String address) {
+        MemberStarter current = memberStarter;
+        return current != null
+                && current.findFormerCluster(clusterId).isPresent()
+                && options.members().stream()
+                        .anyMatch(peer -> peer.transportAddress().equals(address));
+    }
+
     @Override
     public List<String> listVoters() {
         MemberStarter current = memberStarter;

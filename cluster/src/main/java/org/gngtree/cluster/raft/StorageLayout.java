@@ -98,6 +98,11 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("generations");
     }
 
+    /** Holds the {@link FormerCluster}. */
+    Path getFormerClusterFile() {
+        return groupDirectory.resolveSibling("former-cluster");
+    }
+
     /** Is written by the {@link TermWriteProbe}, and never read. */
     Path getProbeFile() {
         return groupDirectory.resolveSibling("probe");

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicatedLog {
     Duration MIN_COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
+    /** The name of the method that carries the messages of {@link Peers}. */
+    String PEER_METHOD_NAME = "log.message";
+
     /** A restore or a forced recovery moves the term past the next multiple of this number, and ids continue above it. */
     long TERMS_PER_EPOCH = 1_000_000_000;
 

@@ -20,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Channel channel;
     private @Nullable IOException closeCause;
     private ReplacedKeys.@Nullable Owner peerKeyOwner;
+    /** The cluster of the peer if this node has left it, and otherwise null. */
+    private @Nullable UUID formerClusterId;
+
     private boolean awaitingHello;
     private long nextCallId;
     private int activeRequestCount;
@@ -145,6 +149,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         Frame frame = (Frame) message;
         failIfClusterChanged();
         if (closeCause != null || (awaitingHello && frame.type() != Frame.Type.HELLO)) {
+            return;
+        }
+        if (awaitingHello && admitFormerPeer(frame)) {
+            return;
+        }
+        if (formerClusterId != null) {
+            serveFormerPeer(frame, formerClusterId);
             return;
         }
         // The refusal of a key ends the peer's process, so it must not reach a node of another copy of the cluster.
@@ -252,6 +263,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     Frame.Type.REFUSAL, 0, admission.getClusterIdentity().createOffer(), refusal.get()));
         }
         return refusal.isEmpty();
+    }
+
+    /** The connection stays out of the pool, so this node sends no request over it. */
+    private boolean admitFormerPeer(Frame hello) {
+        PeerAdmission admission = owner.getAdmission();
+        formerClusterId = admission
+                .findFormerCluster(hello.name(), hello.getText())
+                .filter(_ -> admission.checkKey(peerKeyOwner).isEmpty())
+                .orElse(null);
+        if (formerClusterId != null) {
+            awaitingHello = false;
+            peerAddress = hello.getText();
+            sendFrame(Frame.createText(Frame.Type.HELLO, 0, admission.getFormerIdentity(formerClusterId), ""));
+        }
+        return formerClusterId != null;
+    }
+
+    private void serveFormerPeer(Frame frame, UUID peerClusterId) {
+        if (!owner.getAdmission().isFormerPeer(peerClusterId, peerAddress)) {
+            failConnection("the recovery of this node has been adopted", null);
+        } else if (frame.type() == Frame.Type.REQUEST && frame.name().equals(ReplicatedLog.PEER_METHOD_NAME)) {
+            receiveRequest(frame);
+        } else if (frame.type() == Frame.Type.REQUEST) {
+            sendFrame(Frame.createText(
+                    Frame.Type.FAILURE, frame.callId(), "", "a forced recovery has moved it to cluster " + clusterId));
+        }
     }
 
     private void receiveHello(Frame hello) {

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -92,6 +93,14 @@ public final class NettyTransport implements Transport, Closeable {
     /** Admits a caller that the configuration lacks if {@code check}, which must not block, accepts its name and address. */
     public void setRegistrationCheck(BiPredicate<String, String> check) {
         admission.setRegistrationCheck(check);
+    }
+
+    /**
+     * Serves only the polls of the replicated log to a caller of another cluster, while {@code check}, which must not block,
+     * accepts its cluster id and address.
+     */
+    public void setFormerPeerCheck(BiPredicate<UUID, String> check) {
+        admission.setFormerPeerCheck(check);
     }
 
     /** Returns a future that completes, with the reason, once a peer has refused this node's key as replaced. */

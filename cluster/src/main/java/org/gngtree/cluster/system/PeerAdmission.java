@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
@@ -36,6 +37,9 @@ final class PeerAdmission {
             "(?:protocol 1|release (?<release>[\\w.-]+)), cluster (?<cluster>[\\w-]+)(?:, node (?<node>[\\w-]+))?"
                     + "(?:, receiver (?<receiver>[\\w/-]+))?(?:, generation (?<generation>\\d{1,18}))?");
 
+    private static final Pattern CLUSTER_ID =
+            Pattern.compile(", cluster (\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})");
+
     /** The last field of an identity. Releases before 0.5.0 have no feature level. */
     private static final Pattern LEVELS = Pattern.compile(", levels (?<min>\\d{1,9})-(?<max>\\d{1,9})");
 
@@ -48,6 +52,7 @@ final class PeerAdmission {
     private final CompletableFuture<String> replacementNotice = new CompletableFuture<>();
     private final Set<String> loggedWarnings = new HashSet<>();
     private volatile BiPredicate<String, String> isRegistered = (_, _) -> false;
+    private volatile BiPredicate<UUID, String> isFormerPeer = (_, _) -> false;
     private volatile Supplier<FeatureLevels> usableLevels = () -> FeatureLevels.SUPPORTED;
     private long intervalStartNanoTime = System.nanoTime();
 
@@ -58,7 +63,12 @@ final class PeerAdmission {
 
     /** Returns the name of this node's {@link Frame.Type#HELLO} frames. */
     String getIdentity() {
-        return describeSelf() + describeLevels();
+        return describeSelf(options.identity().getClusterId()) + describeLevels();
+    }
+
+    /** Like {@link #getIdentity()}, for a peer for which {@link #findFormerCluster} has returned {@code clusterId}. */
+    String getFormerIdentity(UUID clusterId) {
+        return describeSelf(clusterId) + describeLevels();
     }
 
     private String describeLevels() {
@@ -66,10 +76,9 @@ final class PeerAdmission {
         return ", levels " + levels.min() + "-" + levels.max();
     }
 
-    private String describeSelf() {
+    private String describeSelf(UUID clusterId) {
         String name = options.nodeNamesByAddress().get(options.address());
-        return "release %s, cluster %s%s"
-                .formatted(Release.NUMBER, options.identity().getClusterId(), name == null ? "" : ", node " + name);
+        return "release %s, cluster %s%s".formatted(Release.NUMBER, clusterId, name == null ? "" : ", node " + name);
     }
 
     /** Like {@link #getIdentity()}, for a connection that this node opens to {@code address}. */
@@ -79,7 +88,10 @@ final class PeerAdmission {
                 ? getIdentity()
                 : "%s, receiver %s, generation %s%s"
                         .formatted(
-                                describeSelf(), describeConfiguredNode(address), getGeneration(name), describeLevels());
+                                describeSelf(options.identity().getClusterId()),
+                                describeConfiguredNode(address),
+                                getGeneration(name),
+                                describeLevels());
     }
 
     void setUsableLevels(Supplier<FeatureLevels> levels) {
@@ -94,13 +106,31 @@ final class PeerAdmission {
         isRegistered = check;
     }
 
+    void setFormerPeerCheck(BiPredicate<UUID, String> check) {
+        isFormerPeer = check;
+    }
+
+    boolean isFormerPeer(UUID clusterId, String address) {
+        return isFormerPeer.test(clusterId, address);
+    }
+
+    /** Returns the cluster of a peer that may call this node only with the polls of the replicated log. */
+    Optional<UUID> findFormerCluster(String identity, String address) {
+        Matcher field = CLUSTER_ID.matcher(identity);
+        return Optional.ofNullable(field.find() ? UUID.fromString(field.group(1)) : null)
+                .filter(clusterId -> isFormerPeer(clusterId, address))
+                .filter(clusterId -> checkPeer(identity, address, clusterId).isEmpty());
+    }
+
     /** Records the release of the peer at {@code address}, and returns the reason to refuse that peer, if there is one. */
     Optional<String> checkPeer(String identity, String address) {
+        return checkPeer(identity, address, options.identity().getClusterId());
+    }
+
+    private Optional<String> checkPeer(String identity, String address, UUID clusterId) {
         Matcher fields = IDENTITY.matcher(identity);
         String ownName = options.nodeNamesByAddress().getOrDefault(options.address(), options.address());
-        if (!fields.lookingAt()
-                || !fields.group("cluster")
-                        .equals(options.identity().getClusterId().toString())) {
+        if (!fields.lookingAt() || !fields.group("cluster").equals(clusterId.toString())) {
             String peerName = fields.hasMatch() ? fields.group("node") : null;
             return Optional.of(
                     "%s at %s identifies as '%s', but %s belongs to cluster %s; after a restore or a forced recovery, see 'gngtree adopt'"
@@ -109,7 +139,7 @@ final class PeerAdmission {
                                     address,
                                     identity,
                                     ownName,
-                                    options.identity().getClusterId()));
+                                    clusterId));
         }
         String statedName = fields.group("node");
         String expectedReceiver = fields.group("receiver");

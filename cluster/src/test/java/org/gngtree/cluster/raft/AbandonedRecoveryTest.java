@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery is forced on a member that starts only after the others have acknowledged more commands. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -71,7 +70,6 @@ class AbandonedRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail("K270: a member with an abandoned recovery answers no poll, so a restarted majority waits for it")
     void restartedMajorityCommitsBesideAbandonedRecovery() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             continueWithoutRecoveredMember(group);
@@ -85,6 +83,50 @@ class AbandonedRecoveryTest {
             assertThat(LoopbackPorts.isPortOpen(group.getRaftPort(0))).isTrue();
             group.commitCommands(1);
             assertThat(group.getLog(2).isVoting()).isFalse();
+        }
+    }
+
+    /** Member 0 and the recovered log alone have the last commands, and member 0 returns as an old copy. */
+    @Test
+    void oldCopyDoesNotCommitBesideRecoveryOfLongerLog() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(5);
+            group.stopMembers(1);
+            group.saveDisk(0);
+            group.commitCommands(5);
+            group.stopMembers(0, 2);
+            group.restoreDisk(0);
+            group.getOperator().forceRecovery(2);
+
+            group.startMembers(0, 1, 2);
+
+            assertFormerClusterWaits(group);
+        }
+    }
+
+    @Test
+    void adoptedRecoveryAnswersNoPollOfFormerClusterAfterRestart() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            continueWithoutRecoveredMember(group);
+            group.stopMembers(0, 1);
+            group.getOperator().startRecoveredMember(2);
+            group.stopMembers(2);
+
+            group.startMembers(0, 1, 2);
+
+            assertFormerClusterWaits(group);
+        }
+    }
+
+    @Test
+    void restartedMajorityCommitsBesideRepeatedAbandonedRecovery() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            continueWithoutRecoveredMember(group);
+            group.getOperator().forceRecovery(2);
+
+            group.startMembers(2);
+
+            assertOnlyLastMemberStops(group);
         }
     }
 
@@ -210,6 +252,13 @@ class AbandonedRecoveryTest {
         recoverFirstMember(group, 1);
     }
 
+    private static void assertFormerClusterWaits(LoopbackGroup group) {
+        LoopbackGroup.waitUntil("member 2 answers polls", () -> group.pollMember(2) != null);
+        group.awaitPolls(0, 10);
+        group.awaitPolls(1, 10);
+        assertThat(List.of(0, 1)).noneMatch(index -> LoopbackPorts.isPortOpen(group.getRaftPort(index)));
+    }
+
     private static void assertRunningMajorityCommits(LoopbackGroup group) {
         group.awaitPolls(2, 10);
         group.healLinks();
@@ -222,12 +271,11 @@ class AbandonedRecoveryTest {
         group.healLinks();
         group.stopMembers(0, 1);
         group.startMembers(0, 1);
-        group.awaitPolls(2, 10);
+        group.commitCommands(1);
         assertThat(group.getLog(2).isVoting()).isFalse();
         replaceLastMember(group);
     }
 
-    /** Until then, the restarted members wait for member 2 as for any voter that is down. */
     private static void replaceLastMember(LoopbackGroup group) throws IOException {
         group.stopMembers(2);
         group.getOperator().joinRecoveredCluster(0, 2);

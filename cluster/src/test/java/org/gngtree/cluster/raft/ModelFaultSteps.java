@@ -42,7 +42,10 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         ModelState next = state.beginStep(Event.FORCED_RECOVERY, index);
         ModelMember member = next.editMember(index);
         member.restartProcess();
-        member.saveFormerLog();
+        if (!member.hasDeparted) {
+            member.saveFormerLog();
+        }
+        member.hasDeparted = true;
         member.cluster = next.getEventCount(Event.FORCED_RECOVERY);
         member.term = Epochs.getFirstTerm(member.cluster);
         member.log = member.log.appendEntry(new Entry(member.term, 1 << index, 0));
@@ -65,6 +68,7 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
                 && !member.stale
                 && member.toMemberState().hasSoleVoter()) {
             member.isAdopted = true;
+            member.hasDeparted = false;
             successors.accept(next);
         }
     }
@@ -195,7 +199,7 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         member.hasBootstrapMarker = false;
         member.stale = true;
         member.finalRemovals = 0;
-
+        member.hasDeparted = false;
         member.restartProcess();
     }
 }

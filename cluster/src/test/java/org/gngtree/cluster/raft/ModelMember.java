@@ -1,6 +1,7 @@
 package org.gngtree.cluster.raft;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.raft.MemberState.Integrity;
@@ -36,6 +37,9 @@ final class ModelMember implements Cloneable {
 
     /** Stands for the cluster id: the number of the forced recovery that has created it, which is also its epoch. */
     int cluster;
+
+    /** Whether the member answers the polls of {@link #formerCluster}, with the position of {@link #formerLog}. */
+    boolean hasDeparted;
 
     Role role = Role.POLLING;
     LogPosition voteFloor = LogPosition.EMPTY;
@@ -108,6 +112,14 @@ final class ModelMember implements Cloneable {
         }
     }
 
+    boolean answersCluster(int pollingCluster) {
+        return cluster == pollingCluster || (hasDeparted && formerCluster == pollingCluster);
+    }
+
+    MemberState toDepartedState(long minTerm) {
+        return new FormerCluster(new UUID(0, formerCluster), formerLog.getPosition()).createState(minTerm);
+    }
+
     MemberState toMemberState() {
         Integrity storedIntegrity = hasBootstrapMarker ? Integrity.BOOTSTRAPPING : Integrity.UNVERIFIED;
         Integrity integrity = isAdopted || isCaughtUp() ? Integrity.VERIFIED : storedIntegrity;
@@ -136,7 +148,7 @@ final class ModelMember implements Cloneable {
                         | (damaged ? 4 : 0)
                         | (isAdopted ? 2 : 0)
                         | (stale ? 1 : 0)))
-                .append((char) ((hasOldConfiguration ? 2 : 0) | (needsClaim ? 1 : 0)))
+                .append((char) ((hasDeparted ? 4 : 0) | (hasOldConfiguration ? 2 : 0) | (needsClaim ? 1 : 0)))
                 .append((char) knownClaim)
                 .append((char) ownClaim)
                 .append((char) renameMembers.applyAsInt(finalRemovals))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,41 @@ class PollResultTest {
                 new PollResult("a", Map.of("a", state, "b", state.withTerm(ReplicatedLog.TERMS_PER_EPOCH)), THREE);
 
         assertThat(poll.findObstacle().orElseThrow()).contains("latest forced recovery");
+    }
+
+    @Test
+    void departedMemberCountsOnlyBesideHigherLogThatDoesNotNameItAsWitness() {
+        MemberState state =
+                new MemberState(1, new LogPosition(1, 5), THREE, List.of(), Integrity.UNVERIFIED, List.of(), List.of());
+
+        assertThat(pollBesideDeparted(state, state, 4).isSufficient()).isTrue();
+        assertThat(pollBesideDeparted(state, state, 5).isSufficient()).isFalse();
+        assertThat(pollBesideDeparted(state, MemberState.LOST, 4).isSufficient())
+                .isFalse();
+        assertThat(pollBesideDeparted(state, state.withWitnesses(List.of("c")), 4)
+                        .isSufficient())
+                .isFalse();
+    }
+
+    @Test
+    void departedMemberStoresNoClaims() {
+        MemberState state =
+                new MemberState(1, new LogPosition(1, 5), THREE, List.of(), Integrity.UNVERIFIED, List.of(), List.of());
+
+        assertThat(pollBesideDeparted(state, state, 4).hasMajorityStoredClaims())
+                .isTrue();
+        assertThat(PollResult.fromReplies("a", Map.of("a", state, "c", createDepartedState(4)), THREE)
+                        .hasMajorityStoredClaims())
+                .isFalse();
+    }
+
+    private static PollResult pollBesideDeparted(MemberState first, MemberState second, long departedIndex) {
+        return PollResult.fromReplies(
+                "a", Map.of("a", first, "b", second, "c", createDepartedState(departedIndex)), THREE);
+    }
+
+    private static MemberState createDepartedState(long lastIndex) {
+        return new FormerCluster(new UUID(0, 1), new LogPosition(1, lastIndex)).createState(0);
     }
 
     /** Each letter of {@code withLog} and {@code withoutLog} is a member that replied. */

@@ -84,7 +84,8 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
                 .filter(peer -> (processes >> peer & 1) != 0)
                 .toArray();
         if (rules.checksClusterIds()
-                && IntStream.of(peers).anyMatch(peer -> state.members[peer].cluster != state.members[index].cluster)) {
+                && IntStream.of(peers)
+                        .anyMatch(peer -> !state.members[peer].answersCluster(state.members[index].cluster))) {
             return;
         }
         int latestClaim = IntStream.of(peers)
@@ -105,6 +106,10 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         long minTerm = member.fenceTerm;
         Map<String, MemberState> replies = new HashMap<>();
         for (int peer : peers) {
+            if (rules.checksClusterIds() && state.members[peer].cluster != member.cluster) {
+                replies.put(Integer.toString(state.getNameIndex(peer)), state.members[peer].toDepartedState(minTerm));
+                continue;
+            }
             ModelMember replier = peer == index ? member : next.editMember(peer);
             replier.raiseTerm(minTerm);
             replier.knownClaim = Math.max(replier.knownClaim, state.members[index].knownClaim);
@@ -123,10 +128,13 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         evaluatePoll(next, index, poll, minTerm != 0, successors);
     }
 
-    /** A poll of all members implies that they have adopted one cluster. */
+    /** A departed member has lost its log for this cluster, as after a disk fault. */
     private boolean isStopNeedless(ModelState state, int index, PollResult poll) {
         int absentNames = rules.refusesRemovedNames() ? state.members[index].finalRemovals : 0;
-        if (poll.states().size() < Integer.bitCount(state.configuredMembers & ~absentNames)) {
+        if (poll.states().values().stream()
+                        .filter(reply -> !reply.hasDeparted())
+                        .count()
+                < Integer.bitCount(state.configuredMembers & ~absentNames)) {
             return false;
         }
         if (scenario.diskFaults() == DiskFaults.OLD_CONFIGURATION) {
@@ -188,6 +196,7 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             }
             member.term = poll.getMaxTerm();
             member.isAdopted = false;
+            member.hasDeparted = false;
             member.hasBootstrapMarker |= poll.isBootstrap();
             member.damaged |= poll.requiresDamageMarker(name);
             member.setRole(Role.FOLLOWER);

@@ -75,6 +75,7 @@ class RejoinModelTest {
                 "1 0 TOLERATED 2 3 0 2 1 0 1",
                 "2 2 TOLERATED 0 2 0 0 1 1 1",
                 "3 3 TOLERATED 0 1 0 1 0 1 1",
+                "3 3 TOLERATED 1 2 0 1 0 0 1",
                 "3 0 TOLERATED 0 2 0 1 1 0 0"
             })
     void currentRulesHaveNoViolation(String scenario) {

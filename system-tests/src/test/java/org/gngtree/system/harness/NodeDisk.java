@@ -67,6 +67,11 @@ public final class NodeDisk {
                 .toList();
     }
 
+    /** Returns the names of a coordinator's log directories, of which it has one. */
+    public List<String> listClusterIds() {
+        return List.of(directory.resolve("raft").toFile().list((_, name) -> name.matches("[-0-9a-f]{36}")));
+    }
+
     /** Hashes the index files, row files and manifests, except those that still have the damage that this object did. */
     public Map<String, String> hashVersionFiles() throws IOException {
         Map<String, String> hashes = new TreeMap<>();

@@ -116,6 +116,21 @@ public final class NodeProcess {
         }
     }
 
+    /** Runs the command of the stopped node with {@code option}, under the same fault injection. */
+    public Process startCommand(String option) throws InterruptedException, ExecutionException {
+        builder.command().add(option);
+        try {
+            return LAUNCHER.submit(builder::start).get();
+        } finally {
+            builder.command().removeLast();
+        }
+    }
+
+    /** Selects the {@code gngtree} script of the next start. */
+    public void setProgram(Path program) {
+        builder.command().set(0, program.toAbsolutePath().toString());
+    }
+
     /** Sends SIGKILL to all {@code nodes} before it waits for any. */
     public static void killProcesses(List<NodeProcess> nodes) {
         List<Process> processes = new ArrayList<>();

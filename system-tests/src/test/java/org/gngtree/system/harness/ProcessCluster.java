@@ -85,6 +85,14 @@ public final class ProcessCluster implements AutoCloseable {
         return access;
     }
 
+    /** Returns a command that reaches this cluster with the admin token. */
+    public Cli createCli() {
+        return Cli.DEFAULT
+                .withVariable("GNGTREE_ENDPOINT", String.join(",", access.endpoints()))
+                .withVariable("GNGTREE_TOKEN", access.token())
+                .withVariable("GNGTREE_CA_CERTIFICATE", access.caCertificate().toString());
+    }
+
     public ProxyNetwork getNetwork() {
         return network;
     }
