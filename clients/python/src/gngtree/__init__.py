@@ -10,6 +10,7 @@ from ._orphans import OrphanedFile, OrphanList, Orphans
 from ._records import Build, DatasetStatus, ImportedFile, OpenImport, Version
 from ._results import Hits, Neighbors
 from ._tokens import Token, Tokens
+from ._upgrade import UpgradeNode, UpgradeStatus, UpgradeZone
 
 __all__ = [
     "ApiError",
@@ -36,5 +37,8 @@ __all__ = [
     "Token",
     "Tokens",
     "UnavailableError",
+    "UpgradeNode",
+    "UpgradeStatus",
+    "UpgradeZone",
     "Version",
 ]

@@ -15,6 +15,7 @@ from ._records import Build, DatasetStatus, OpenImport, parse_build, parse_datas
 from ._request import Request, create_write
 from ._revisions import KnownRevisions
 from ._tokens import Tokens
+from ._upgrade import UpgradeStatus, parse_upgrade_status
 
 _BUILD_POLL_INTERVAL_SECONDS = 0.25
 
@@ -105,6 +106,9 @@ class Client:
     def get_tokens(self) -> Tokens:
         """Returns a handle for the named tokens."""
         return Tokens(self._caller)
+
+    def get_upgrade_status(self) -> UpgradeStatus:
+        return parse_upgrade_status(self._caller.execute_request(Request("GET", "/cluster/upgrade")))
 
     def finalize_upgrade(self) -> int:
         """Raises the feature level once all nodes run the new release, and returns it. This cannot be undone."""

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "cluster",
-        description = "Run a cluster on this machine, one process per node, or finalize the upgrade of any cluster.",
+        description = "Run a cluster on this machine, one process per node, or upgrade any cluster.",
         synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommands {
     static final int DEFAULT_TIMEOUT_SECONDS = 180;
@@ -87,13 +87,6 @@ final class ClusterCommands {
         try (LoopbackCluster cluster = LoopbackCluster.open(directory)) {
             cluster.stopNodes();
             printStatus(cluster.getStatus());
-        }
-    }
-
-    @Command(name = "upgrade-status", description = "Show the feature level, and the levels that each node supports.")
-    void showUpgradeStatus(@Mixin ConnectionOptions connection) {
-        try (GngTreeClient client = connection.createClient()) {
-            console.printResult(client.getUpgradeStatus());
         }
     }
 

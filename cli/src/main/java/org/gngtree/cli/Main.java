@@ -82,7 +82,9 @@ public final class Main {
     private static Map<String, Supplier<Object>> createCommandFactories(Console console) {
         Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
         factories.put("demo", () -> new DemoCommand(console));
-        factories.put("cluster", () -> new ClusterCommands(console));
+        factories.put(
+                "cluster",
+                () -> new CommandLine(new ClusterCommands(console)).addSubcommand(new UpgradeStatusCommand(console)));
         factories.put(
                 "dataset",
                 () -> new CommandLine(new DatasetCommands(console)).addSubcommand(new ImportCommand(console)));

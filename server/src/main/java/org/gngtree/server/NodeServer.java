@@ -188,7 +188,7 @@ public final class NodeServer {
                         identity),
                 log);
         transport.setRegistrationCheck(clusterNode::isRegisteredAt);
-        transport.setUsableLevels(clusterNode::getUsableFeatureLevels);
+        transport.setActiveLevel(clusterNode::getFeatureLevel);
         if (tls != null) {
             trackGenerations(tls.getReplacedKeys(), clusterNode);
             trackRevocations(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.UpgradeStatus;
@@ -68,8 +69,8 @@ class FeatureLevelTest {
             assertThat(cluster.getCommittedCatalog().requireBuild(laterBuildId).featureLevel())
                     .isEqualTo(2);
             assertThat(nodesByName.values())
-                    .extracting(ClusterNode::getUsableFeatureLevels)
-                    .containsOnly(new FeatureLevels(2, 2));
+                    .extracting(ClusterNode::getFeatureLevel)
+                    .containsOnly(2);
         });
     }
 
@@ -88,13 +89,15 @@ class FeatureLevelTest {
 
     private void checkProgramEnds(FeatureLevels levels, String expectedReason) {
         scripted.runUnchecked(() -> {
-            UpgradeStatus expectedStatus = getStatus();
+            int expectedLevel = getStatus().featureLevel();
+            Map<String, FeatureLevels> expectedLevels = getRegisteredLevels();
             startProgram(cluster.getNode("worker-0"), levels);
             scripted.convergence.waitUntilResolved(
                     "node-ends", () -> findEndReason("worker-0").isEmpty() ? "it runs" : null);
 
             assertThat(findEndReason("worker-0")).startsWith(expectedReason);
-            assertThat(getStatus()).isEqualTo(expectedStatus);
+            assertThat(getStatus().featureLevel()).isEqualTo(expectedLevel);
+            assertThat(getRegisteredLevels()).isEqualTo(expectedLevels);
         });
     }
 
@@ -118,9 +121,16 @@ class FeatureLevelTest {
 
     private void restartNode(SimulatedNode node, FeatureLevels levels) {
         startProgram(node, levels);
-        UpgradeStatus.Node expected = new UpgradeStatus.Node(node.getName(), levels.min(), levels.max());
         scripted.convergence.waitUntilResolved(
-                "levels-are-registered", () -> getStatus().nodes().contains(expected) ? null : node.getName());
+                "levels-are-registered",
+                () -> levels.equals(getRegisteredLevels().get(node.getName())) ? null : node.getName());
+    }
+
+    private Map<String, FeatureLevels> getRegisteredLevels() {
+        return getStatus().nodes().stream()
+                .collect(Collectors.toMap(
+                        UpgradeStatus.Node::name,
+                        node -> new FeatureLevels(node.minFeatureLevel(), node.maxFeatureLevel())));
     }
 
     private UpgradeStatus getStatus() {

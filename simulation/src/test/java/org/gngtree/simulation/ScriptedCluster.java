@@ -73,7 +73,7 @@ final class ScriptedCluster {
         queries = new QueryClient(cluster, dataset);
     }
 
-    private static ClusterShape createShape(int workerCount, int zoneCount) {
+    static ClusterShape createShape(int workerCount, int zoneCount) {
         ClusterSettings settings = ClusterSettings.createDefault(
                         List.of("coordinator-0", "coordinator-1", "coordinator-2"), workerCount, 1L << 30)
                 .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60));

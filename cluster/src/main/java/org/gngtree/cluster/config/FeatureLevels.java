@@ -26,6 +26,12 @@ public record FeatureLevels(int min, int max) {
         return new FeatureLevels(Math.clamp(activeLevel, min, max), max);
     }
 
+    /** Returns why the node {@code name}, whose program has these levels, must end in a cluster with {@code activeLevel}. */
+    public String describeRefusal(String name, int activeLevel) {
+        return "%s supports %s, but the cluster has feature level %d; install a release that supports it"
+                .formatted(name, describeRange(), activeLevel);
+    }
+
     public String describeRange() {
         return min == max ? "feature level " + min : "feature levels " + min + " to " + max;
     }

@@ -321,11 +321,9 @@ public final class Leadership {
         if (!registration.supportsCatalog(catalog)) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN,
-                    "%s supports %s, but the cluster has feature level %d; install a release that supports it"
-                            .formatted(
-                                    registration.descriptor().name(),
-                                    registration.resolveFeatureLevels().describeRange(),
-                                    catalog.resolveFeatureLevel()));
+                    registration
+                            .resolveFeatureLevels()
+                            .describeRefusal(registration.descriptor().name(), catalog.resolveFeatureLevel()));
         }
     }
 

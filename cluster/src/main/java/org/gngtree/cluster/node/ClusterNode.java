@@ -210,6 +210,7 @@ public final class ClusterNode {
                         versionLoader,
                         new QueryStatisticsCollector(node, queryCounters),
                         coordinator));
+        UpgradeInspector.registerHandler(node, featureLevels, api::getNodeStatus);
     }
 
     /** Starts the node in the background. */
@@ -290,9 +291,9 @@ public final class ClusterNode {
         return node.catalogClient().getReplacementNotice();
     }
 
-    /** Returns the supported feature levels that are not below the active one, as far as this node knows it. */
-    public FeatureLevels getUsableFeatureLevels() {
-        return featureLevels.dropLevelsBelow(node.getCatalog().resolveFeatureLevel());
+    /** Returns the active feature level, as far as this node knows it. */
+    public int getFeatureLevel() {
+        return node.getCatalog().resolveFeatureLevel();
     }
 
     public RevocationTracker getRevocationTracker() {

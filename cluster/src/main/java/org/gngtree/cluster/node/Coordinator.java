@@ -108,6 +108,8 @@ final class Coordinator {
                 LeaderMethods.GET_STATUS,
                 (leadership, _) -> ClusterInspector.describeCluster(node, leadership, replicator));
         registerLeaderHandler(
+                UpgradeInspector.DESCRIBE, (leadership, _) -> new UpgradeInspector(node, leadership).describeUpgrade());
+        registerLeaderHandler(
                 ImportSupervisor.BEGIN,
                 (_, command) -> Objects.requireNonNull(importSupervisor).beginImport(command));
         registerLeaderHandler(ImportSupervisor.KEEP_ALIVE, (_, importId) -> {

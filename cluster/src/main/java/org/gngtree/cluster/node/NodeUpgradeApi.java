@@ -2,7 +2,6 @@ package org.gngtree.cluster.node;
 
 import org.gngtree.api.UpgradeApi;
 import org.gngtree.api.UpgradeStatus;
-import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.FinalizeUpgrade;
 import org.gngtree.cluster.membership.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -19,23 +18,12 @@ final class NodeUpgradeApi implements UpgradeApi {
 
     @Override
     public UpgradeStatus getUpgradeStatus() {
-        return describeLevels(node.catalogClient().readLatest());
+        return node.catalogClient().callLeader(UpgradeInspector.DESCRIBE, true);
     }
 
     @Override
     public UpgradeStatus finalizeUpgrade(@Nullable String idempotencyKey) {
         writes.submitRequest(idempotencyKey, FinalizeUpgrade::new, "finalize-upgrade");
-        return describeLevels(node.getCatalog());
-    }
-
-    private static UpgradeStatus describeLevels(Catalog catalog) {
-        return new UpgradeStatus(
-                catalog.resolveFeatureLevel(),
-                catalog.members().values().stream()
-                        .map(member -> new UpgradeStatus.Node(
-                                member.descriptor().name(),
-                                member.resolveFeatureLevels().min(),
-                                member.resolveFeatureLevels().max()))
-                        .toList());
+        return getUpgradeStatus();
     }
 }

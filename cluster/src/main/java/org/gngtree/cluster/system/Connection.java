@@ -20,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Channel channel;
     private @Nullable IOException closeCause;
     private ReplacedKeys.@Nullable Owner peerKeyOwner;
+    private @Nullable FeatureLevels peerLevels;
     /** The cluster of the peer if this node has left it, and otherwise null. */
     private @Nullable UUID formerClusterId;
 
@@ -164,7 +166,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         Optional<String> keyRefusal = owner.getAdmission().checkKey(peerKeyOwner);
         if (keyRefusal.isPresent()) {
-            refuseKey(keyRefusal.get());
+            refusePeer(owner.getAdmission().selectRefusalName(Objects.requireNonNull(peerKeyOwner)), keyRefusal.get());
+            return;
+        }
+        // The level can rise, or become known, after the hello.
+        Optional<String> levelRefusal = owner.getAdmission().checkOutdated(peerLevels, getStatedAddress(frame));
+        if (levelRefusal.isPresent()) {
+            refusePeer(Frame.OUTDATED_PROGRAM, levelRefusal.get());
             return;
         }
         switch (frame.type()) {
@@ -255,14 +263,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** After a refusal the peer closes the connection, because a close from this side could discard the reason. */
     private boolean admitPeer(Frame hello) {
         PeerAdmission admission = owner.getAdmission();
-        Optional<String> refusal =
-                admission.checkPeer(hello.name(), hello.payload().length > 0 ? hello.getText() : peerAddress);
+        Optional<String> refusal = admission.checkPeer(hello.name(), getStatedAddress(hello));
+        peerLevels = PeerAdmission.parseLevels(hello.name());
         if (refusal.isPresent()) {
             admission.logRefusal("refusing a connection: " + refusal.get());
-            sendFrame(Frame.createText(
-                    Frame.Type.REFUSAL, 0, admission.getClusterIdentity().createOffer(), refusal.get()));
+            String refusalName = refusal.equals(admission.checkOutdated(peerLevels, getStatedAddress(hello)))
+                    ? Frame.OUTDATED_PROGRAM
+                    : admission.getClusterIdentity().createOffer();
+            sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, refusalName, refusal.get()));
         }
         return refusal.isEmpty();
+    }
+
+    private String getStatedAddress(Frame frame) {
+        return frame.type() == Frame.Type.HELLO && frame.payload().length > 0 ? frame.getText() : peerAddress;
     }
 
     /** The connection stays out of the pool, so this node sends no request over it. */
@@ -303,15 +317,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Ignores all further frames. The peer closes the connection, or else the liveness check does. */
-    private void refuseKey(String reason) {
+    private void refusePeer(String refusalName, String reason) {
         awaitingHello = true;
         owner.removeConnection(peerAddress, this);
         owner.getAdmission().logRefusal("refusing a connection: " + reason);
-        sendFrame(Frame.createText(
-                Frame.Type.REFUSAL,
-                0,
-                owner.getAdmission().selectRefusalName(Objects.requireNonNull(peerKeyOwner)),
-                reason));
+        sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, refusalName, reason));
     }
 
     private void receiveRefusal(Frame refusal) {

@@ -15,6 +15,7 @@ record Frame(Type type, long callId, String name, byte[] payload) {
     static final int MAX_NAME_BYTES = 255;
     static final String REPLACED_KEY = "replaced key";
     static final String REMOVED_KEY = "removed key";
+    static final String OUTDATED_PROGRAM = "outdated program";
     static final Frame HEARTBEAT = new Frame(Type.HEARTBEAT, 0, "", new byte[0]);
 
     static Frame createText(Type type, long callId, String name, String text) {
@@ -33,7 +34,7 @@ record Frame(Type type, long callId, String name, byte[] payload) {
          * accepts requests, or empty.
          */
         HELLO(0),
-        /** Rejects a {@link #HELLO}, or with the name {@link #REPLACED_KEY} or {@link #REMOVED_KEY} the receiver's key. The payload is the reason. */
+        /** Rejects a {@link #HELLO}, or with the name {@link #REPLACED_KEY} or {@link #REMOVED_KEY} the receiver's key, or with {@link #OUTDATED_PROGRAM} its program. The payload is the reason. */
         REFUSAL(1),
         /** The name is the method. */
         REQUEST(2),

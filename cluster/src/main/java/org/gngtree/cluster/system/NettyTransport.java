@@ -14,7 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.Transport;
 
@@ -85,9 +85,9 @@ public final class NettyTransport implements Transport, Closeable {
         acceptor.startAccepting();
     }
 
-    /** Admits only peers that share one of {@code levels}, which must not block. */
-    public void setUsableLevels(Supplier<FeatureLevels> levels) {
-        admission.setUsableLevels(levels);
+    /** Admits only peers that share a feature level from {@code activeLevel} on, which must not block. */
+    public void setActiveLevel(IntSupplier activeLevel) {
+        admission.setFeatureLevels(FeatureLevels.SUPPORTED, activeLevel);
     }
 
     /** Admits a caller that the configuration lacks if {@code check}, which must not block, accepts its name and address. */
@@ -103,7 +103,7 @@ public final class NettyTransport implements Transport, Closeable {
         admission.setFormerPeerCheck(check);
     }
 
-    /** Returns a future that completes, with the reason, once a peer has refused this node's key as replaced. */
+    /** Returns a future that completes, with the reason, once a peer has refused this node's key or program for good. */
     public CompletableFuture<String> getReplacementNotice() {
         return admission.getReplacementNotice();
     }

@@ -10,7 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.api.Release;
@@ -53,7 +53,8 @@ final class PeerAdmission {
     private final Set<String> loggedWarnings = new HashSet<>();
     private volatile BiPredicate<String, String> isRegistered = (_, _) -> false;
     private volatile BiPredicate<UUID, String> isFormerPeer = (_, _) -> false;
-    private volatile Supplier<FeatureLevels> usableLevels = () -> FeatureLevels.SUPPORTED;
+    private volatile FeatureLevels supportedLevels = FeatureLevels.SUPPORTED;
+    private volatile IntSupplier activeLevel = () -> FeatureLevels.INITIAL_LEVEL;
     private long intervalStartNanoTime = System.nanoTime();
 
     PeerAdmission(TransportOptions options) {
@@ -72,7 +73,7 @@ final class PeerAdmission {
     }
 
     private String describeLevels() {
-        FeatureLevels levels = usableLevels.get();
+        FeatureLevels levels = getUsableLevels();
         return ", levels " + levels.min() + "-" + levels.max();
     }
 
@@ -94,8 +95,30 @@ final class PeerAdmission {
                                 describeLevels());
     }
 
-    void setUsableLevels(Supplier<FeatureLevels> levels) {
-        usableLevels = levels;
+    void setFeatureLevels(FeatureLevels newSupportedLevels, IntSupplier newActiveLevel) {
+        supportedLevels = newSupportedLevels;
+        activeLevel = newActiveLevel;
+    }
+
+    private FeatureLevels getUsableLevels() {
+        return supportedLevels.dropLevelsBelow(activeLevel.getAsInt());
+    }
+
+    /** Returns the levels that {@code identity} states, or null for a release before 0.5.0. */
+    static @Nullable FeatureLevels parseLevels(String identity) {
+        Matcher range = LEVELS.matcher(identity);
+        return range.find()
+                ? new FeatureLevels(Integer.parseInt(range.group("min")), Integer.parseInt(range.group("max")))
+                : null;
+    }
+
+    /** Returns why the peer at {@code address} must end, if this cluster has left all of {@code peerLevels}. */
+    Optional<String> checkOutdated(@Nullable FeatureLevels peerLevels, String address) {
+        int level = activeLevel.getAsInt();
+        return peerLevels == null || level <= peerLevels.max()
+                ? Optional.empty()
+                : Optional.of(
+                        peerLevels.describeRefusal(options.nodeNamesByAddress().getOrDefault(address, address), level));
     }
 
     ClusterIdentity getClusterIdentity() {
@@ -153,13 +176,14 @@ final class PeerAdmission {
         }
         String release = Objects.requireNonNullElse(fields.group("release"), UNNUMBERED_RELEASE);
         releasesByAddress.put(address, release);
-        Matcher range = LEVELS.matcher(identity);
-        FeatureLevels peerLevels = range.find()
-                ? new FeatureLevels(Integer.parseInt(range.group("min")), Integer.parseInt(range.group("max")))
-                : null;
-        FeatureLevels ownLevels = usableLevels.get();
+        FeatureLevels peerLevels = parseLevels(identity);
+        FeatureLevels ownLevels = getUsableLevels();
         if (peerLevels != null && peerLevels.overlapsRange(ownLevels)) {
             return Optional.empty();
+        }
+        Optional<String> outdatedReason = checkOutdated(peerLevels, address);
+        if (outdatedReason.isPresent()) {
+            return outdatedReason;
         }
         String name = Objects.requireNonNullElse(
                 statedName, options.nodeNamesByAddress().getOrDefault(address, "the node"));
@@ -216,6 +240,7 @@ final class PeerAdmission {
     boolean isFatalRefusal(String name) {
         MutualTls tls = options.tls();
         return name.equals(Frame.REPLACED_KEY)
+                || name.equals(Frame.OUTDATED_PROGRAM)
                 || (name.equals(Frame.REMOVED_KEY)
                         && tls != null
                         && !tls.getReplacedKeys().isCurrent());

@@ -79,6 +79,24 @@ class NettyTransportTest {
         assertThat(matches).allMatch(CompletableFuture::join);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void endsAPeerWhoseLevelsTheClusterHasLeft(boolean isConnected) throws IOException {
+        Node outdated = startNode(LONG_TIMEOUT, ECHO);
+        Node server = startNode(LONG_TIMEOUT, ECHO);
+        if (isConnected) {
+            outdated.call(server, TrafficClass.BULK, MESSAGE).join();
+        }
+
+        server.transport().setActiveLevel(() -> 1000);
+
+        assertThatThrownBy(outdated.call(server, TrafficClass.BULK, MESSAGE)::join)
+                .hasCauseInstanceOf(IOException.class);
+        assertThat(outdated.transport().getReplacementNotice().getNow(""))
+                .contains("but the cluster has feature level 1000");
+        assertThat(server.transport().getReplacementNotice()).isNotDone();
+    }
+
     @Test
     void decodesFramesThatArriveByteByByte() throws IOException {
         CompletableFuture<String> received = new CompletableFuture<>();

@@ -47,18 +47,18 @@ class PeerAdmissionTest {
     @Test
     void refusesThePreviousProgramInBothDirectionsOnceTheLevelIsRaised() {
         PeerAdmission previous = createAdmission("w9:7401", Map.of("c0:7401", "coordinator-0", "w9:7401", "worker-9"));
-        previous.setUsableLevels(() -> new FeatureLevels(1, 1));
-        admission.setUsableLevels(() -> new FeatureLevels(1, 2).dropLevelsBelow(1));
+        previous.setFeatureLevels(new FeatureLevels(1, 1), () -> 1);
+        admission.setFeatureLevels(new FeatureLevels(1, 2), () -> 1);
         assertThat(admission.checkPeer(previous.getIdentity("c0:7401"), "w9:7401"))
                 .isEmpty();
         assertThat(previous.checkPeer(admission.getIdentity(), "c0:7401")).isEmpty();
 
-        admission.setUsableLevels(() -> new FeatureLevels(1, 2).dropLevelsBelow(2));
+        admission.setFeatureLevels(new FeatureLevels(1, 2), () -> 2);
 
         assertThat(admission
                         .checkPeer(previous.getIdentity("c0:7401"), "w9:7401")
                         .orElseThrow())
-                .contains("feature level 1 and feature level 2");
+                .contains("supports feature level 1, but the cluster has feature level 2");
         assertThat(previous.checkPeer(admission.getIdentity(), "c0:7401")).isPresent();
     }
 

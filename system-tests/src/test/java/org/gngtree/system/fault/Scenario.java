@@ -240,9 +240,16 @@ final class Scenario {
 
     /** Sends one recorded query for the distance of every row, which no index file can answer by itself. */
     Operation measureAllRows(NodeProcess node) throws InterruptedException {
+        return measureAllRows(node, null);
+    }
+
+    /** Like the other overload, for {@code version}, or for the latest one if that is null. */
+    Operation measureAllRows(NodeProcess node, Long version) throws InterruptedException {
         return sendRequest(
                 node,
-                workload.getRequests().runQuery(QueryRequest.createRadius(new float[DIMENSION], Float.MAX_VALUE)));
+                workload.getRequests()
+                        .runQuery(QueryRequest.createRadius(new float[DIMENSION], Float.MAX_VALUE)
+                                .withVersion(version)));
     }
 
     /** Waits until the leader counts no missing replica, and verify finds every replica of the latest build intact. */

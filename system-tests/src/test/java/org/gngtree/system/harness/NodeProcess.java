@@ -91,6 +91,10 @@ public final class NodeProcess {
         return endpoint;
     }
 
+    public List<String> readLog() throws IOException {
+        return Files.readAllLines(builder.redirectOutput().file().toPath());
+    }
+
     public NodeDisk getDisk() {
         return disk;
     }
