@@ -74,7 +74,13 @@ public record LoadRequest(
             @JsonProperty(required = true) String endpoint,
             @JsonProperty(required = true) String region,
             @JsonProperty(required = true) String accessKeyId,
-            @JsonProperty(required = true) String secretAccessKey) {
+            @JsonProperty(required = true) String secretAccessKey,
+            @Nullable String sessionToken) {
+        /** Describes permanent credentials. */
+        public S3Settings(String endpoint, String region, String accessKeyId, String secretAccessKey) {
+            this(endpoint, region, accessKeyId, secretAccessKey, null);
+        }
+
         /** Omits the credentials. */
         @Override
         public String toString() {

@@ -43,7 +43,8 @@ public final class FileImport {
                             s3Access.endpoint().toString(),
                             s3Access.region(),
                             s3Access.accessKeyId(),
-                            s3Access.secretAccessKey());
+                            s3Access.secretAccessKey(),
+                            s3Access.sessionToken());
         }
     }
 

@@ -44,7 +44,8 @@ public final class SourceReader {
                 URI.create(Arguments.checkPresent("endpoint", s3.endpoint())),
                 Arguments.checkPresent("region", s3.region()),
                 Arguments.checkPresent("access_key_id", s3.accessKeyId()),
-                Arguments.checkPresent("secret_access_key", s3.secretAccessKey())));
+                Arguments.checkPresent("secret_access_key", s3.secretAccessKey()),
+                s3.sessionToken()));
     }
 
     /** Runs {@code read}, and converts its I/O failure to an {@link ApiException}. */

@@ -1,9 +1,15 @@
 package org.gngtree.formats.storage;
 
 import java.net.URI;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that is needed to reach S3-compatible storage. Nothing is looked up from the environment. */
-public record S3Access(URI endpoint, String region, String accessKeyId, String secretAccessKey) {
+public record S3Access(
+        URI endpoint,
+        String region,
+        String accessKeyId,
+        String secretAccessKey,
+        @Nullable String sessionToken) {
     public S3Access {
         boolean isHttp = "http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme());
         if (!isHttp
@@ -21,7 +27,16 @@ public record S3Access(URI endpoint, String region, String accessKeyId, String s
             throw new IllegalArgumentException(
                     "the S3 region and access key id must consist of printable ASCII characters, without a line end");
         }
+        if (sessionToken != null && !sessionToken.matches("\\p{Graph}+")) {
+            throw new IllegalArgumentException(
+                    "the S3 session token must consist of printable ASCII characters, without a space or a line end");
+        }
         endpoint = URI.create(endpoint.getScheme() + "://" + endpoint.getRawAuthority());
+    }
+
+    /** Describes permanent credentials. */
+    public S3Access(URI endpoint, String region, String accessKeyId, String secretAccessKey) {
+        this(endpoint, region, accessKeyId, secretAccessKey, null);
     }
 
     /** Omits the credentials. */

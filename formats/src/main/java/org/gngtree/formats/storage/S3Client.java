@@ -32,6 +32,7 @@ import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
+import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
@@ -233,8 +234,7 @@ final class S3Client {
                 .encodedPath("/" + SdkHttpUtils.urlEncodeIgnoreSlashes(location.substring(URL_PREFIX.length())));
         query.forEach(unsigned::putRawQueryParameter);
         SdkHttpRequest signed = AwsV4HttpSigner.create()
-                .sign(request -> request.identity(
-                                AwsCredentialsIdentity.create(access.accessKeyId(), access.secretAccessKey()))
+                .sign(request -> request.identity(createIdentity())
                         .request(unsigned.build())
                         .payload(() -> new ByteArrayInputStream(body))
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
@@ -251,6 +251,13 @@ final class S3Client {
         });
         headers.forEach(request::header);
         return request;
+    }
+
+    private AwsCredentialsIdentity createIdentity() {
+        String token = access.sessionToken();
+        return token == null
+                ? AwsCredentialsIdentity.create(access.accessKeyId(), access.secretAccessKey())
+                : AwsSessionCredentialsIdentity.create(access.accessKeyId(), access.secretAccessKey(), token);
     }
 
     private Element parseXml(String location, byte[] body) throws IOException {

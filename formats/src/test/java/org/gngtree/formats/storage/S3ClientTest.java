@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +30,7 @@ class S3ClientTest {
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
 
     private HttpServer server;
+    private @Nullable String sessionToken;
     private Duration stallTimeout = LONG_TIMEOUT;
     private Duration retryTimeout = LONG_TIMEOUT;
 
@@ -44,6 +47,22 @@ class S3ClientTest {
         client.describeObject(LOCATION);
         assertThatThrownBy(() -> client.describeObject(LOCATION)).hasMessageContaining("status 403");
         assertThat(statuses).containsExactly(200);
+    }
+
+    @Test
+    void sendsAndSignsTheSessionToken() throws IOException {
+        sessionToken = "Fwo/the+token=";
+        Queue<Headers> requests = new ConcurrentLinkedQueue<>();
+        S3Client client = startServer(exchange -> {
+            requests.add(exchange.getRequestHeaders());
+            sendReply(exchange, 206, "1,2");
+        });
+
+        readRange(client);
+
+        assertThat(requests.element().get("X-Amz-Security-Token")).containsExactly(sessionToken);
+        assertThat(requests.element().getFirst("Authorization"))
+                .containsPattern("SignedHeaders=\\S*x-amz-security-token");
     }
 
     @Test
@@ -116,7 +135,7 @@ class S3ClientTest {
         server.start();
         URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
         return new S3Client(
-                new S3Access(endpoint, "us-east-1", "the-id", "the-secret"),
+                new S3Access(endpoint, "us-east-1", "the-id", "the-secret", sessionToken),
                 new S3Client.Timing(stallTimeout, retryTimeout, Duration.ofMillis(1)));
     }
 
