@@ -91,6 +91,16 @@ class ReleaseArchiveIT {
     }
 
     @Test
+    void alertRulesUseOnlyDocumentedMetrics() throws IOException {
+        String manual = Files.readString(homeDirectory.resolve("docs/monitoring.md"));
+        String rules = Files.readString(homeDirectory.resolve("prometheus/gngtree.rules.yml"));
+
+        assertThat(Pattern.compile("\\b(gngtree|disk)_\\w+").matcher(rules).results())
+                .isNotEmpty()
+                .allSatisfy(metric -> assertThat(manual).contains("`" + metric.group() + "`"));
+    }
+
+    @Test
     void changelogAndPythonClientHaveTheArchiveVersion() {
         assertThat(homeDirectory.resolve("CHANGELOG.md")).content().contains("\n## " + VERSION + "\n");
         assertThat(homeDirectory.resolve("clients/python/pyproject.toml"))
