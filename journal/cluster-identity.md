@@ -80,5 +80,7 @@ about 35 nodes on 8 cores; an earlier run without the optimizing compiler took 2
 - A disk copy from before the adoption belongs to the former cluster, and needs the command again. Locally it equals a node that the operator has left out.
 - `adopt` vouches for a sole voter. Run against an old copy of that voter's disk while the other coordinators are down, it lets the copy lead, and only the workers' markers stop it.
 - The code hardly shrank: in `raft` and `membership`, adoption and restore take nearly as many lines as the inference that they replace (about 700). The gain is that the remaining rules are decidable.
+  With K270, leases, revocation and feature levels, the two packages have about 8,400 lines, against 8,244 in 0.4.0. A search found no unused method. The epoch rules within one id could only go
+  if a 0.4.0 coordinator that missed a recovery no longer had to rejoin after the upgrade.
 - A worker that adopts late can have seen ids that the new cluster has issued meanwhile. The floor rises only then.
 - Copied directories that run with the original configuration and without a recovery are still the original cluster. The address rules of K143 stay for them.

@@ -15,7 +15,7 @@ A program supports a range of levels, each member registers its range, and the c
 | Case | What stops it |
 |---|---|
 | A member, running or not, lacks the new level | `FinalizeUpgrade` is refused and names the member |
-| The previous program returns after the level was raised | Its peers offer only levels from the active one on, so no connection opens |
+| The previous program returns after the level was raised | Its peers refuse it, which ends its process |
 | It connected just before the level was raised | Its registration is skipped, and the leader's reply ends its process |
 | A program has dropped the active level | The same reply |
 | A delayed `finalize-upgrade` arrives during the next upgrade | Its idempotency key, or the record of its refusal |
@@ -42,7 +42,6 @@ record lists its removed fields in `@JsonIgnoreProperties`. The stored release a
 that one script causes. So each released jar encoded one sample of every command and of the snapshot, with every field filled by
 reflection: 24, 25, 28 and 35 samples for formats 2 to 5. `ReleasedCatalogFieldsTest` decodes them.
 
-## Not tested
+## Tests
 
-`FeatureLevelTest` injects the ranges 1, 1 to 2 and 2 to 3 into one program. No second catalog, search or index format exists yet, so
-nothing has selected between two of them by level, and no upgrade has run under load.
+`FeatureLevelTest` injects the ranges 1, 1 to 2 and 2 to 3 into one program. [rolling-upgrades](rolling-upgrades.md) has the runs with two programs.

@@ -1,0 +1,53 @@
+# Rolling upgrades
+
+## Problem
+
+[Feature levels](feature-levels.md) admitted mixed releases, but nothing had selected a format by level, and no upgrade had run under load. An operator had to poll each node for
+`ready` and `voting`. A previous program that returned after `finalize-upgrade` kept running without connections, and logged "install the same release on both".
+
+## When a zone can stop
+
+`can_stop` holds if all other members are ready, and have a majority of the voters and a confirmed replica of each file.
+
+| Option | Result |
+|---|---|
+| Use the leader's heartbeats | Not built. A killed node is `alive` for another 5 s, so a script that restarts one zone and asks about the next would stop both |
+| **The leader calls every member** | Chosen. One call per member and request. A node that does not reply within 3 s counts as not ready |
+| Require enough workers for writes | Rejected: a cluster of three workers could never stop one. Writes wait instead |
+| Count files without any confirmed replica | Rejected: one lost file would prevent every restart |
+
+The status is no lock. Two operators who ask at the same time can stop two zones.
+
+## Refusing the previous program
+
+The transport compares the peer's levels with the catalog's level at each frame, not only at the hello, because a restarted node learns that level late. Its refusal ends the peer's process. Only the *catalog's* level
+has that effect. If the ranges alone had it, one node with a too new program would end all the others.
+
+## The second program
+
+`NextProgram` compiles edited copies of a few source files, and puts the classes first on the class path of a copy of the distribution. Its level 2 has catalog format 7, a new command, a new field in every call
+to the leader, and row files of version 3. The product has no code for it. An edit whose target text has gone fails the test with that edit's name.
+
+The simulation has one set of classes, and its checkers decode the log, so its two programs differ only in their levels.
+
+## Guarding the formats
+
+A level covers whatever a node sends or stores, but only commands have a check at run time. `FeatureLevelGuardIT` compares three listings with those of the release.
+
+| Listing | Size when written | Finds | Misses |
+|---|---|---|---|
+| Methods, records, fields and enum constants, reached from all class literals and static codecs | 106 methods, 1,080 fields | Every change of a CBOR or JSON schema | A changed meaning |
+| A hash of the methods that access a byte buffer | 98 classes | Changes of search messages, shuffle segments, patches, samples and Raft files | A value that another method computes differently |
+| Checksums of the files that one worker writes for two imports, two builds and a deletion | 24 files | Any byte, also from other codes or another tree | Cell files, which the encoder hashes cover |
+
+Stored samples of each binary message were considered instead of the hashes. About a dozen methods reply with a bare buffer whose layout is in their handlers, and a new codec would be missing from such a list.
+The hashes also flag harmless edits of an encoder, after which the developer records the listing again.
+
+Once the level is raised, the guard allows other encoders and files, so it cannot show that the new program still writes the old bytes at the old level. `benchmarks/measure-upgrade` with the two real releases does.
+`@SinceLevel` does not cover enum constants, since `api` and `core` cannot depend on it; the listing shows them.
+
+## Results
+
+Measured once, with 3 coordinators and 6 workers with TLS that shared three cores. A first version of `RollingUpgradeIT` upgraded all three zones, reverted all, upgraded again and finalized, in 775 s.
+Its history had 15,392 answers, all equal to a scan, and 10,293 queries on the running nodes during the restarts, of which none failed. All 57 acknowledged builds committed or were cancelled by the workload.
+The test now reverts one zone only.
