@@ -74,6 +74,8 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [migration](migration.md) | Converting the shard files of 0.1.0, row files, and verifying codes |
 | | [release-numbers](release-numbers.md) | One release number, and refusing nodes of another |
 | | [feature-levels](feature-levels.md) | Admitting nodes by feature level, and strict decoding |
+| | [rolling-upgrades](rolling-upgrades.md) | When a zone can stop, a stand-in for the next release, and the guard of formats |
+| | [certificate-reload](certificate-reload.md) | Rotating certificates without a restart |
 | | [transport](transport.md) | Framing and TLS |
 | | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
 | | [remote-rows](remote-rows.md) | Searching without a row file, and which indexes stay resident |

@@ -68,6 +68,17 @@ final class InitCommand implements Callable<Integer> {
     boolean rotateCertificates;
 
     @Option(
+            names = "--overlap",
+            description =
+                    "With --rotate-certificates: keep the old authority in ca.pem, for a rotation without downtime.")
+    boolean overlap;
+
+    @Option(
+            names = "--end-overlap",
+            description = "Remove the old authority from ca.pem, which revokes its certificates.")
+    boolean endOverlap;
+
+    @Option(
             names = "--copy-of",
             paramLabel = "SOURCE",
             description = "For a test restore: take the nodes of this configuration, with a new id, keys and tokens.")
@@ -94,20 +105,27 @@ final class InitCommand implements Callable<Integer> {
 
     private ClusterConfiguration writeConfiguration(
             List<NodeAddress> coordinatorAddresses, List<NodeAddress> workerAddresses) throws IOException {
-        if (Stream.of(add, replacedNode != null, secure, rotateCertificates, sourceDirectory != null)
+        if (Stream.of(add, replacedNode != null, secure, rotateCertificates, endOverlap, sourceDirectory != null)
                         .filter(Boolean::booleanValue)
                         .count()
                 > 1) {
             throw new CommandFailure(
-                    "--add, --replace, --secure, --copy-of and --rotate-certificates exclude each other");
+                    "--add, --replace, --secure, --copy-of, --end-overlap and --rotate-certificates exclude each other");
         }
-        if (rotateCertificates || sourceDirectory != null) {
+        if (overlap && !rotateCertificates) {
+            throw new CommandFailure("--overlap requires --rotate-certificates");
+        }
+        if (rotateCertificates || endOverlap || sourceDirectory != null) {
             if (!coordinatorAddresses.isEmpty() || !workerAddresses.isEmpty()) {
-                throw new CommandFailure((rotateCertificates ? "--rotate-certificates" : "--copy-of")
-                        + " takes no --coordinator or --worker");
+                throw new CommandFailure(
+                        (rotateCertificates ? "--rotate-certificates" : endOverlap ? "--end-overlap" : "--copy-of")
+                                + " takes no --coordinator or --worker");
+            }
+            if (endOverlap) {
+                return ClusterInitializer.removeFormerAuthorities(directory);
             }
             return sourceDirectory == null
-                    ? ClusterInitializer.rotateCertificates(directory)
+                    ? ClusterInitializer.rotateCertificates(directory, overlap)
                     : ClusterInitializer.copyCluster(directory, sourceDirectory);
         }
         if (replacedNode != null) {

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.gngtree.cluster.system.PemFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,7 @@ class ArgumentsTest {
             cluster start --directory D/ --workers 0          | --workers must be 1 to
             cluster start --directory D/ --port 70000         | 70000
             init --directory D/ --coordinator 127.0.0.1       | at least one worker
+            init --directory D/ --overlap                     | requires --rotate-certificates
             init --directory D/ --add --secure                | exclude each other
             """)
     void failsWithOneMessage(String commandLine, String expectedMessage) {
@@ -65,7 +67,7 @@ class ArgumentsTest {
     }
 
     @Test
-    void initCreatesExtendsAndEditsConfiguration() {
+    void initCreatesExtendsAndEditsConfiguration() throws IOException {
         runInProcess(
                         "init",
                         "--directory",
@@ -98,6 +100,9 @@ class ArgumentsTest {
                         "https://127.0.0.1:7800",
                         "https://127.0.0.1:7700");
         assertThat(directory.resolve("admin.token")).exists();
+        runInProcess("init", "--directory", directory, "--rotate-certificates", "--overlap")
+                .assertSuccess();
+        assertThat(PemFiles.readCertificates(directory.resolve("ca.pem"))).hasSize(2);
         runInProcess("init", "--directory", directory, "--coordinator", "127.0.0.1", "--worker", "127.0.0.1")
                 .assertFailure("--add");
         runInProcess("coordinator", "--configuration", directory, "--name", "worker-0", "--data-directory", directory)

@@ -24,11 +24,10 @@ import org.gngtree.cluster.raft.RatisOptions;
 import org.gngtree.cluster.raft.RecoveryResult;
 import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.system.DirectoryDisk;
 import org.gngtree.cluster.system.MutualTls;
 import org.gngtree.cluster.system.NettyTransport;
-import org.gngtree.cluster.system.NodeTrustManager;
-import org.gngtree.cluster.system.PemFiles;
 import org.gngtree.cluster.system.ReplacedKeys;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.cluster.system.ThreadPriority;
@@ -147,13 +146,13 @@ public final class NodeServer {
     /** Returns a future that completes, with the reason, if this node is replaced. */
     private CompletableFuture<String> startNode(DataDirectory directory) throws IOException {
         SecurityConfiguration tokens = configuration.security();
+        MutualTls tls = tokens == null ? null : MutualTls.create(files.readCredentials(node.name()));
         HttpOptions.Security security =
-                tokens == null ? null : new HttpOptions.Security(files.readCredentials(node.name()), tokens);
+                tokens == null || tls == null ? null : new HttpOptions.Security(tls.getKeyManager(), tokens);
         var disk = new DirectoryDisk(directory.getBlobDirectory());
         var scheduler = new SystemScheduler();
         var warmUp = new WorkerWarmUp(scheduler, directory.getBlobDirectory());
         warmUp.compileSearchKernels();
-        MutualTls tls = security == null ? null : MutualTls.create(security.credentials());
         TransportOptions transportOptions = TransportOptions.createDefault(
                         configuration.clusterId(),
                         node.getTransportAddress(),
@@ -197,6 +196,15 @@ public final class NodeServer {
                     new RevocationFile(directory.getRevocationFile(), scheduler));
         }
         warmUp.startNode(clusterNode);
+        if (tls != null) {
+            var reloader = new CredentialReloader(files, node.name(), tls, () -> renewConnections(transport, log));
+            new Tasks(scheduler)
+                    .repeatWhile(
+                            "Reloading credentials",
+                            () -> true,
+                            CredentialReloader.INTERVAL,
+                            reloader::reloadCredentials);
+        }
         ApiServer.start(
                 clusterNode.getApi(),
                 clusterNode.getTokenAuthority(),
@@ -219,6 +227,13 @@ public final class NodeServer {
             warmUp.startSyntheticWork();
         }
         return clusterNode.getReplacementNotice().applyToEither(transport.getReplacementNotice(), Function.identity());
+    }
+
+    private static void renewConnections(NettyTransport transport, @Nullable RatisLog log) {
+        transport.renewConnections();
+        if (log != null) {
+            log.renewConnections();
+        }
     }
 
     /** The catalog also knows the replacements that this node's configuration predates. */
@@ -248,8 +263,7 @@ public final class NodeServer {
                         Duration.ofSeconds(configuration.scrubIntervalSeconds()));
     }
 
-    private RatisOptions createRatisOptions(DataDirectory directory, @Nullable MutualTls transportTls)
-            throws IOException {
+    private RatisOptions createRatisOptions(DataDirectory directory, @Nullable MutualTls transportTls) {
         List<RatisOptions.Member> members = configuration.getNodes(NodeRole.COORDINATOR).stream()
                 .map(member -> new RatisOptions.Member(
                         member.name(),
@@ -259,11 +273,7 @@ public final class NodeServer {
                 .toList();
         RatisOptions.Tls tls = transportTls == null
                 ? null
-                : new RatisOptions.Tls(
-                        new NodeTrustManager(
-                                PemFiles.readCertificate(files.getCaCertificateFile()), transportTls.getReplacedKeys()),
-                        files.getNodeCertificateFile(node.name()),
-                        files.getNodeKeyFile(node.name()));
+                : new RatisOptions.Tls(transportTls.getTrustManager(), transportTls.getKeyManager());
         return new RatisOptions(
                 node.name(),
                 configuration.clusterId(),

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -225,9 +226,55 @@ class TransportSecurityTest {
                 .hasMessageContaining("was not issued by");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesFormerAuthorityOnEstablishedConnectionOnlyAfterTheOverlap(boolean isCallerRotated) throws IOException {
+        MutualTls receiverTls = MutualTls.create(readCredentials("coordinator-0"));
+        MutualTls callerTls = MutualTls.create(own);
+        String address = startNode(receiverTls);
+        startNode(callerTls);
+        callFromLastNode(address, new byte[1]).join();
+        MutualTls rotatedTls = isCallerRotated ? callerTls : receiverTls;
+        String rotatedName = isCallerRotated ? "worker-0" : "coordinator-0";
+
+        ClusterInitializer.rotateCertificates(directory.resolve("own"), /* keepsFormerAuthorities= */ true);
+        rotatedTls.setCredentials(readCredentials(rotatedName));
+        callFromLastNode(address, new byte[1]).join();
+        ClusterInitializer.removeFormerAuthorities(directory.resolve("own"));
+        rotatedTls.setCredentials(readCredentials(rotatedName));
+
+        assertThatThrownBy(callFromLastNode(address, new byte[1])::join).hasCauseInstanceOf(IOException.class);
+        assertThat(requestCount).hasValue(2);
+    }
+
+    @Test
+    void reloadKeepsCredentialsBesideAForeignKeyOrAnotherGeneration() throws IOException {
+        var files = new ConfigurationDirectory(directory.resolve("own"));
+        MutualTls tls = MutualTls.create(own);
+        AtomicInteger renewalCount = new AtomicInteger();
+        var reloader = new CredentialReloader(files, "worker-0", tls, renewalCount::incrementAndGet);
+        byte[] formerKey = Files.readAllBytes(files.getNodeKeyFile("worker-0"));
+        ClusterInitializer.rotateCertificates(files.path(), /* keepsFormerAuthorities= */ false);
+        byte[] newKey = Files.readAllBytes(files.getNodeKeyFile("worker-0"));
+        NodeCredentials rotated = readCredentials("worker-0");
+
+        Files.write(files.getNodeKeyFile("worker-0"), formerKey);
+        reloader.reloadCredentials();
+        assertThat(tls.getKeyManager().getCredentials()).isEqualTo(own);
+
+        Files.write(files.getNodeKeyFile("worker-0"), newKey);
+        reloader.reloadCredentials();
+        reloader.reloadCredentials();
+        ClusterInitializer.replaceNode(files.path(), "worker-0", NodeAddress.parse("127.0.0.1:9000"));
+        reloader.reloadCredentials();
+
+        assertThat(tls.getKeyManager().getCredentials()).isEqualTo(rotated);
+        assertThat(renewalCount).hasValue(1);
+    }
+
     /** The impostor trusts the cluster's authority, so that the refusal must come from the other side. */
     private NodeCredentials createImpostor() {
-        return new NodeCredentials(own.caCertificate(), foreign.certificate(), foreign.privateKey());
+        return new NodeCredentials(own.caCertificates(), foreign.certificate(), foreign.privateKey());
     }
 
     private NodeCredentials readCredentials(String name) throws IOException {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class GatedRpc implements RaftServerRpc {
     private static final int MAX_UNANSWERED_VOTE_COUNT = 2;
 
-    private final GrpcFactory grpcFactory;
+    private final Supplier<GrpcFactory> grpcFactories;
     private final MessageGate gate;
     private final Function<String, @Nullable Member> memberLookup;
     private final MemberGenerations generations;
@@ -49,16 +50,16 @@ final class GatedRpc implements RaftServerRpc {
 
     GatedRpc(
             RaftServer server,
-            GrpcFactory grpcFactory,
+            Supplier<GrpcFactory> grpcFactories,
             MessageGate gate,
             Function<String, @Nullable Member> memberLookup,
             MemberGenerations generations) {
         this.generations = generations;
-        this.grpcFactory = grpcFactory;
+        this.grpcFactories = grpcFactories;
         this.gate = gate;
         this.memberLookup = memberLookup;
         gatedServer = createGatedServer(server);
-        listener = (GrpcServicesImpl) grpcFactory.newRaftServerRpc(gatedServer);
+        listener = (GrpcServicesImpl) grpcFactories.get().newRaftServerRpc(gatedServer);
         sender = listener;
     }
 
@@ -94,7 +95,8 @@ final class GatedRpc implements RaftServerRpc {
     /** Ratis never updates an address or the request timeout, so another instance, which is not started, takes over the sending. */
     synchronized void replaceSender() {
         GrpcServicesImpl previousSender = sender;
-        GrpcServicesImpl newSender = (GrpcServicesImpl) grpcFactory.newRaftServerRpc(gatedServer);
+        // A factory keeps its TLS sessions, and a resumed session has the certificate of its first handshake.
+        GrpcServicesImpl newSender = (GrpcServicesImpl) grpcFactories.get().newRaftServerRpc(gatedServer);
         newSender.addRaftPeers(peers.values());
         sender = newSender;
         RatisMember.BACKGROUND.execute(() -> previousSender.getProxies().close());

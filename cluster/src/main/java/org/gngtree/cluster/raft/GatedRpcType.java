@@ -1,6 +1,7 @@
 package org.gngtree.cluster.raft;
 
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.rpc.RpcFactory;
@@ -30,7 +31,7 @@ public final class GatedRpcType implements RpcType {
 
     /** Creates the RPC layer and the log appenders of one server. */
     record Factory(
-            GrpcFactory grpcFactory,
+            Supplier<GrpcFactory> grpcFactories,
             MessageGate gate,
             Function<String, @Nullable Member> memberLookup,
             MemberGenerations generations)
@@ -42,7 +43,7 @@ public final class GatedRpcType implements RpcType {
 
         @Override
         public RaftServerRpc newRaftServerRpc(RaftServer server) {
-            return new GatedRpc(server, grpcFactory, gate, memberLookup, generations);
+            return new GatedRpc(server, grpcFactories, gate, memberLookup, generations);
         }
 
         @Override

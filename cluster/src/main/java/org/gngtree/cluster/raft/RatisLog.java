@@ -143,6 +143,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         return callStarter(_ -> StoredLogReader.readLog(StorageLayout.fromOptions(options)));
     }
 
+    /** Replaces the outgoing connections, so that they have the current certificate. */
+    public void renewConnections() {
+        RatisMember running = findRunningMember();
+        if (running != null) {
+            GatedRpc.fromDivision(running.getDivision()).replaceSender();
+        }
+    }
+
     /** Stops the member and waits until it has released its port and its files. */
     @Override
     public void close() throws IOException {

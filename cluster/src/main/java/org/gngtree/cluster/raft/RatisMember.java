@@ -116,7 +116,8 @@ final class RatisMember implements Closeable {
         Parameters parameters = new Parameters();
         parameters.put(
                 GatedRpcType.FACTORY_PARAMETER,
-                new GatedRpcType.Factory(RatisSettings.createGrpcFactory(options), gate, memberLookup, generations),
+                new GatedRpcType.Factory(
+                        () -> RatisSettings.createGrpcFactory(options), gate, memberLookup, generations),
                 ServerFactory.class);
         // By default, Ratis calls System.exit if the port is in use.
         ExitUtils.disableSystemExit();

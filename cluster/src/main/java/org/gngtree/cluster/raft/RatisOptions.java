@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.gngtree.cluster.system.NodeKeyManager;
 import org.gngtree.cluster.system.NodeTrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,6 @@ public record RatisOptions(
      */
     public record Member(String name, long generation, String raftAddress, String transportAddress) {}
 
-    /** The paths are PEM files; the private key is in PKCS#8 format. */
-    public record Tls(NodeTrustManager trustManager, Path certificate, Path privateKey) {}
+    /** Both managers follow a reload of the credentials. */
+    public record Tls(NodeTrustManager trustManager, NodeKeyManager keyManager) {}
 }

@@ -10,7 +10,6 @@ import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.security.TlsConf;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -68,10 +67,7 @@ final class RatisSettings {
             GrpcConfigKeys.TLS.setConf(
                     parameters,
                     GrpcTlsConfig.newBuilder()
-                            .setPrivateKey(
-                                    new TlsConf.PrivateKeyConf(tls.privateKey().toFile()))
-                            .setKeyCertificates(new TlsConf.CertificatesConf(
-                                    tls.certificate().toFile()))
+                            .setKeyManager(tls.keyManager())
                             .setTrustManager(tls.trustManager())
                             .setMutualTls(true)
                             .build());

@@ -42,6 +42,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** How long a refused connection stays in its pool, where it fails calls without contacting the peer. */
     private static final Duration REFUSAL_BACKOFF = Duration.ofSeconds(5);
 
+    private static final Duration RETIREMENT_DELAY = Duration.ofMinutes(1);
+
     private final Owner owner;
     private final NetworkThread thread;
     private final Duration livenessTimeout;
@@ -53,6 +55,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Channel channel;
     private @Nullable IOException closeCause;
     private ReplacedKeys.@Nullable Owner peerKeyOwner;
+    private @Nullable X509Certificate peerCertificate;
+    /** The latest authorities that are known to accept {@link #peerCertificate}, or that its handshake will check. */
+    private List<X509Certificate> checkedAuthorities;
+
     private @Nullable FeatureLevels peerLevels;
     /** The cluster of the peer if this node has left it, and otherwise null. */
     private @Nullable UUID formerClusterId;
@@ -71,6 +77,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.peerAddress = peerAddress;
         this.livenessTimeout = livenessTimeout;
         this.clusterId = owner.getAdmission().getClusterIdentity().getClusterId();
+        this.checkedAuthorities = owner.getAdmission().getAuthorities();
         this.reader = new FrameReader(thread.budget());
         this.writer = new FrameWriter(thread.queuedBytes());
     }
@@ -124,6 +131,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Closes a connection that its pool has replaced, once its peer has stopped using it too. It may be called on any thread. */
+    void retireConnection() {
+        thread.eventLoop().schedule(this::closeIfIdle, RETIREMENT_DELAY.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void closeIfIdle() {
+        if (closeCause == null && (isWaitingForPeer() || isPeerWaiting())) {
+            retireConnection();
+        } else {
+            failConnection("a connection with the current certificate has replaced it", null);
+        }
+    }
+
     /** Closes the connection and fails its calls. */
     void failConnection(String reason, @Nullable Throwable cause) {
         if (closeCause == null) {
@@ -150,6 +170,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         Frame frame = (Frame) message;
         failIfClusterChanged();
+        failIfAuthorityRemoved();
         if (closeCause != null || (awaitingHello && frame.type() != Frame.Type.HELLO)) {
             return;
         }
@@ -190,7 +211,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
             SSLSession session =
                     context.pipeline().get(SslHandler.class).engine().getSession();
-            peerKeyOwner = ReplacedKeys.Owner.fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
+            peerCertificate = (X509Certificate) session.getPeerCertificates()[0];
+            peerKeyOwner = ReplacedKeys.Owner.fromCertificate(peerCertificate);
             if (!awaitingHello) {
                 owner.getAdmission().checkKey(peerKeyOwner).ifPresent(reason -> failConnection(reason, null));
             }
@@ -220,6 +242,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void startCall(String method, byte[] request, CompletableFuture<byte[]> reply) {
         failIfClusterChanged();
+        failIfAuthorityRemoved();
         if (closeCause != null) {
             reply.completeExceptionally(closeCause);
             return;
@@ -239,6 +262,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void failIfClusterChanged() {
         if (!clusterId.equals(owner.getAdmission().getClusterIdentity().getClusterId())) {
             failConnection("this node has adopted another cluster", null);
+        }
+    }
+
+    private void failIfAuthorityRemoved() {
+        List<X509Certificate> authorities = owner.getAdmission().getAuthorities();
+        if (peerCertificate != null && !authorities.equals(checkedAuthorities)) {
+            checkedAuthorities = authorities;
+            if (!NodeCredentials.isIssuedByAny(peerCertificate, authorities)) {
+                failConnection("the authority of its certificate is no longer in ca.pem", null);
+            }
         }
     }
 

@@ -67,6 +67,16 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
         return connections.computeIfAbsent(address, this::openConnection).sendRequest(method, request);
     }
 
+    /** The hello of each new connection makes the peer switch to it too. Calls in progress finish on the old ones. */
+    void renewConnections() {
+        for (String address : List.copyOf(connections.keySet())) {
+            connections.computeIfPresent(address, (_, previous) -> {
+                previous.retireConnection();
+                return openConnection(address);
+            });
+        }
+    }
+
     long getQueuedBytes() {
         return threads.stream().mapToLong(thread -> thread.queuedBytes().get()).sum();
     }

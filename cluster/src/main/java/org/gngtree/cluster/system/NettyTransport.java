@@ -108,6 +108,11 @@ public final class NettyTransport implements Transport, Closeable {
         return admission.getReplacementNotice();
     }
 
+    /** Replaces all connections without failing a call, so that they have the current certificate. */
+    public void renewConnections() {
+        pools.values().forEach(ConnectionPool::renewConnections);
+    }
+
     /** Releases the port and closes all connections, which fails their calls. */
     @Override
     public void close() throws IOException {

@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -13,20 +14,32 @@ import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
-/** Trusts the certificates of one authority, except for {@link ReplacedKeys}. It serves the Raft port. */
+/** Trusts the certificates of the cluster's authorities, except for {@link ReplacedKeys}. It serves the Raft port. */
 public final class NodeTrustManager extends X509ExtendedTrustManager {
-    private final X509ExtendedTrustManager authority;
-    private final ReplacedKeys replacedKeys;
+    private static final String VERIFIER_KEY = "gngtree.verifier";
 
-    public NodeTrustManager(X509Certificate caCertificate, ReplacedKeys replacedKeys) throws IOException {
+    private final ReplacedKeys replacedKeys;
+    private volatile X509ExtendedTrustManager authority;
+
+    public NodeTrustManager(List<X509Certificate> caCertificates, ReplacedKeys replacedKeys) throws IOException {
         this.replacedKeys = replacedKeys;
+        authority = createAuthority(caCertificates);
+    }
+
+    void setAuthorities(List<X509Certificate> caCertificates) throws IOException {
+        authority = createAuthority(caCertificates);
+    }
+
+    private static X509ExtendedTrustManager createAuthority(List<X509Certificate> caCertificates) throws IOException {
         try {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
-            store.setCertificateEntry("ca", caCertificate);
+            for (X509Certificate certificate : caCertificates) {
+                store.setCertificateEntry("ca-" + store.size(), certificate);
+            }
             TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             factory.init(store);
-            authority = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
+            return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
         } catch (GeneralSecurityException exception) {
             throw new IOException("cannot load the certificate authority: " + exception.getMessage(), exception);
         }
@@ -80,8 +93,16 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
     /** Returns the reason to refuse the peer of an established {@code session}, if there is one. */
     public Optional<String> checkSession(SSLSession session) {
         try {
-            return replacedKeys.checkOwner(
-                    ReplacedKeys.Owner.fromCertificate((X509Certificate) session.getPeerCertificates()[0]));
+            X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+            X509ExtendedTrustManager current = authority;
+            // The session remembers the authorities that have accepted it, since a signature check takes a millisecond.
+            if (!current.equals(session.getValue(VERIFIER_KEY))) {
+                if (!NodeCredentials.isIssuedByAny(certificate, List.of(current.getAcceptedIssuers()))) {
+                    return Optional.of("the authority of the peer's certificate is no longer in ca.pem");
+                }
+                session.putValue(VERIFIER_KEY, current);
+            }
+            return replacedKeys.checkOwner(ReplacedKeys.Owner.fromCertificate(certificate));
         } catch (SSLPeerUnverifiedException exception) {
             return Optional.of("the peer has presented no certificate");
         }

@@ -1,7 +1,9 @@
 package org.gngtree.cluster.system;
 
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -217,6 +219,12 @@ final class PeerAdmission {
 
     private long getGeneration(String name) {
         return options.generationsByName().getOrDefault(name, 0L);
+    }
+
+    /** Returns the authorities of this node, or none without TLS. */
+    List<X509Certificate> getAuthorities() {
+        MutualTls tls = options.tls();
+        return tls == null ? List.of() : tls.getKeyManager().getCredentials().caCertificates();
     }
 
     /** Returns the reason to refuse the key of {@code owner}, which is null without TLS. */

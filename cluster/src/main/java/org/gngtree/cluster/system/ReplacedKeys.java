@@ -61,7 +61,7 @@ public final class ReplacedKeys {
 
         private static final String GENERATION_KEYWORD = "GENERATION";
 
-        static Owner fromCertificate(X509Certificate certificate) {
+        public static Owner fromCertificate(X509Certificate certificate) {
             String subject = certificate
                     .getSubjectX500Principal()
                     .getName(X500Principal.RFC2253, Map.of(GENERATION_OID, GENERATION_KEYWORD));

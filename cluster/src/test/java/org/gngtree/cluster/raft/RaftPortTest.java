@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -20,8 +20,9 @@ import org.apache.ratis.util.ProtoUtils;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.Revocations;
+import org.gngtree.cluster.system.NodeCredentials;
+import org.gngtree.cluster.system.NodeKeyManager;
 import org.gngtree.cluster.system.NodeTrustManager;
-import org.gngtree.cluster.system.PemFiles;
 import org.gngtree.cluster.system.ReplacedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,8 +44,7 @@ class RaftPortTest {
     void memberWithUntrustedCertificateIsExcluded() throws Exception {
         RatisOptions.Tls trusted = createSelfSignedCredentials("trusted");
         RatisOptions.Tls foreign = createSelfSignedCredentials("foreign");
-        RatisOptions.Tls untrusted =
-                new RatisOptions.Tls(trusted.trustManager(), foreign.certificate(), foreign.privateKey());
+        RatisOptions.Tls untrusted = new RatisOptions.Tls(trusted.trustManager(), foreign.keyManager());
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             group.setCredentials(index -> trusted);
             group.startGroup(10);
@@ -150,21 +150,10 @@ class RaftPortTest {
                         .split(" ")));
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
         KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
-        Path certificate = writePem(
-                name + ".pem", "CERTIFICATE", store.getCertificate("key").getEncoded());
+        var certificate = (X509Certificate) store.getCertificate("key");
+        var key = (PrivateKey) store.getKey("key", PASSWORD.toCharArray());
         return new RatisOptions.Tls(
-                new NodeTrustManager(PemFiles.readCertificate(certificate), replacedKeys),
-                certificate,
-                writePem(
-                        name + ".key",
-                        "PRIVATE KEY",
-                        store.getKey("key", PASSWORD.toCharArray()).getEncoded()));
-    }
-
-    private Path writePem(String fileName, String type, byte[] content) throws IOException {
-        return Files.writeString(
-                root.resolve(fileName),
-                "-----BEGIN %s-----\n%s\n-----END %1$s-----\n"
-                        .formatted(type, Base64.getMimeEncoder().encodeToString(content)));
+                new NodeTrustManager(List.of(certificate), replacedKeys),
+                new NodeKeyManager(new NodeCredentials(List.of(certificate), certificate, key)));
     }
 }

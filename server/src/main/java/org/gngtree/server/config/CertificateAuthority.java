@@ -11,11 +11,13 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -27,12 +29,15 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaMiscPEMGenerator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.gngtree.cluster.system.NodeCredentials;
 import org.gngtree.cluster.system.PemFiles;
 import org.gngtree.cluster.system.ReplacedKeys;
 
@@ -45,7 +50,6 @@ import org.gngtree.cluster.system.ReplacedKeys;
 final class CertificateAuthority {
     private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
     private static final int SERIAL_NUMBER_BITS = 128;
-    private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
 
     private final ConfigurationDirectory directory;
     private final X500Principal subject;
@@ -57,8 +61,9 @@ final class CertificateAuthority {
         this.keys = keys;
     }
 
-    /** Writes the key and the self-signed certificate of a new authority. */
-    static void create(ConfigurationDirectory directory, UUID clusterId) throws IOException {
+    /** Writes the key and the self-signed certificate of a new authority, which {@code formerCertificates} follow in the file. */
+    static void create(ConfigurationDirectory directory, UUID clusterId, List<X509Certificate> formerCertificates)
+            throws IOException {
         try {
             var authority =
                     new CertificateAuthority(directory, new X500Principal("CN=gngtree " + clusterId), generateKeys());
@@ -67,7 +72,9 @@ final class CertificateAuthority {
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             writePrivateKey(directory.getCaKeyFile(), authority.keys.getPrivate());
-            authority.writeCertificate(directory.getCaCertificateFile(), certificate);
+            List<X509Certificate> certificates = new ArrayList<>(formerCertificates);
+            certificates.addFirst(authority.signCertificate(certificate));
+            writeCertificates(directory.getCaCertificateFile(), certificates);
         } catch (GeneralSecurityException | OperatorCreationException exception) {
             throw new IOException("cannot create the certificate authority: " + exception.getMessage(), exception);
         }
@@ -80,7 +87,7 @@ final class CertificateAuthority {
         }
         X509Certificate certificate = PemFiles.readCertificate(directory.getCaCertificateFile());
         var keys = new KeyPair(certificate.getPublicKey(), PemFiles.readPrivateKey(directory.getCaKeyFile()));
-        if (!isMatchingPair(keys)) {
+        if (!NodeCredentials.isMatchingPair(keys.getPublic(), keys.getPrivate())) {
             throw new IOException("%s is not the key of %s; restore the matching files, or rotate the certificates"
                     .formatted(directory.getCaKeyFile(), directory.getCaCertificateFile()));
         }
@@ -100,7 +107,7 @@ final class CertificateAuthority {
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                     .addExtension(Extension.subjectAlternativeName, false, listHostNames(node));
             writePrivateKey(directory.getNodeKeyFile(node.name()), nodeKeys.getPrivate());
-            writeCertificate(directory.getNodeCertificateFile(node.name()), certificate);
+            writeCertificates(directory.getNodeCertificateFile(node.name()), List.of(signCertificate(certificate)));
         } catch (GeneralSecurityException | OperatorCreationException exception) {
             throw new IOException(
                     "cannot issue the certificate of %s: %s".formatted(node.name(), exception.getMessage()), exception);
@@ -130,23 +137,18 @@ final class CertificateAuthority {
                         extensions.createAuthorityKeyIdentifier(keys.getPublic()));
     }
 
-    private void writeCertificate(Path file, X509v3CertificateBuilder certificate)
-            throws OperatorCreationException, IOException {
-        var signer = new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(keys.getPrivate());
-        writePem(file, "CERTIFICATE", certificate.build(signer).getEncoded());
+    private X509Certificate signCertificate(X509v3CertificateBuilder certificate)
+            throws OperatorCreationException, CertificateException {
+        var signer = new JcaContentSignerBuilder(NodeCredentials.SIGNATURE_ALGORITHM).build(keys.getPrivate());
+        return new JcaX509CertificateConverter().getCertificate(certificate.build(signer));
     }
 
-    /** Returns whether the public key verifies the private key's signature of an empty message. */
-    private static boolean isMatchingPair(KeyPair keys) {
-        try {
-            Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
-            signature.initSign(keys.getPrivate());
-            byte[] signatureBytes = signature.sign();
-            signature.initVerify(keys.getPublic());
-            return signature.verify(signatureBytes);
-        } catch (GeneralSecurityException incompatibleKey) {
-            return false;
+    static void writeCertificates(Path file, List<X509Certificate> certificates) throws IOException {
+        List<PemObject> objects = new ArrayList<>();
+        for (X509Certificate certificate : certificates) {
+            objects.add(new JcaMiscPEMGenerator(certificate).generate());
         }
+        writePem(file, objects);
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {
@@ -156,13 +158,15 @@ final class CertificateAuthority {
     }
 
     private static void writePrivateKey(Path file, PrivateKey key) throws IOException {
-        writePem(file, "PRIVATE KEY", key.getEncoded());
+        writePem(file, List.of(new PemObject("PRIVATE KEY", key.getEncoded())));
     }
 
-    private static void writePem(Path file, String label, byte[] contents) throws IOException {
+    private static void writePem(Path file, List<PemObject> objects) throws IOException {
         StringWriter text = new StringWriter();
         try (PemWriter writer = new PemWriter(text)) {
-            writer.writeObject(new PemObject(label, contents));
+            for (PemObject object : objects) {
+                writer.writeObject(object);
+            }
         }
         PrivateFiles.writeText(file, text.toString());
     }

@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.system.PemFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,7 @@ public final class ClusterInitializer {
         var files = new ConfigurationDirectory(directory);
         PrivateFiles.writeText(files.getAdminTokenFile(), adminToken + "\n");
         PrivateFiles.writeText(files.getQueryTokenFile(), queryToken + "\n");
-        CertificateAuthority.create(files, configuration.clusterId());
+        CertificateAuthority.create(files, configuration.clusterId(), List.of());
         return saveWithCredentials(directory, configuration, configuration.nodes());
     }
 
@@ -97,15 +98,33 @@ public final class ClusterInitializer {
         return saveWithCredentials(directory, current.withNodes(nodes), List.of(replacement));
     }
 
-    /** Replaces the certificate authority and the credentials of every node, which revokes all earlier certificates. */
-    public static ClusterConfiguration rotateCertificates(Path directory) throws IOException {
+    /** Replaces the certificate authority and the credentials of every node. That revokes all earlier ones, unless it {@code keepsFormerAuthorities}. */
+    public static ClusterConfiguration rotateCertificates(Path directory, boolean keepsFormerAuthorities)
+            throws IOException {
+        ClusterConfiguration configuration = readSecureConfiguration(directory);
+        var files = new ConfigurationDirectory(directory);
+        CertificateAuthority.create(
+                files,
+                configuration.clusterId(),
+                keepsFormerAuthorities ? PemFiles.readCertificates(files.getCaCertificateFile()) : List.of());
+        return saveWithCredentials(directory, configuration, configuration.nodes());
+    }
+
+    /** Revokes the certificates that precede the latest rotation. */
+    public static ClusterConfiguration removeFormerAuthorities(Path directory) throws IOException {
+        ClusterConfiguration configuration = readSecureConfiguration(directory);
+        Path file = new ConfigurationDirectory(directory).getCaCertificateFile();
+        CertificateAuthority.writeCertificates(file, List.of(PemFiles.readCertificate(file)));
+        return configuration;
+    }
+
+    private static ClusterConfiguration readSecureConfiguration(Path directory) throws IOException {
         ClusterConfiguration configuration = ClusterConfiguration.read(directory);
         if (configuration.security() == null) {
             throw new IllegalArgumentException(
                     "the cluster in %s uses no TLS, so it has no certificates".formatted(directory));
         }
-        CertificateAuthority.create(new ConfigurationDirectory(directory), configuration.clusterId());
-        return saveWithCredentials(directory, configuration, configuration.nodes());
+        return configuration;
     }
 
     private static ClusterConfiguration createConfiguration(

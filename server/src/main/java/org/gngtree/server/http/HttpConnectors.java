@@ -1,11 +1,8 @@
 package org.gngtree.server.http;
 
-import java.io.IOException;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.time.Duration;
-import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
@@ -15,7 +12,6 @@ import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
-import org.gngtree.cluster.system.NodeCredentials;
 
 /** Creates the listening socket of the HTTP API. */
 final class HttpConnectors {
@@ -32,7 +28,7 @@ final class HttpConnectors {
         SslContextFactory.Server tls = null;
         if (options.security() != null) {
             tls = new SslContextFactory.Server();
-            tls.setSslContext(createSslContext(options.security().credentials()));
+            tls.setSslContext(createSslContext(options.security().keyManager()));
             // The client verifies the host name; a second check would break access through a proxy.
             http.addCustomizer(new SecureRequestCustomizer(false));
         }
@@ -45,20 +41,12 @@ final class HttpConnectors {
         return connector;
     }
 
-    private static SSLContext createSslContext(NodeCredentials credentials) {
+    private static SSLContext createSslContext(KeyManager keyManager) {
         try {
-            // The key store exists only in memory. JKS avoids the key derivation that PKCS12 runs for each access.
-            char[] password = new char[0];
-            KeyStore keyStore = KeyStore.getInstance("JKS");
-            keyStore.load(null, password);
-            keyStore.setKeyEntry(
-                    "node", credentials.privateKey(), password, new Certificate[] {credentials.certificate()});
-            KeyManagerFactory keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-            keyManagers.init(keyStore, password);
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keyManagers.getKeyManagers(), new TrustManager[0], null);
+            context.init(new KeyManager[] {keyManager}, new TrustManager[0], null);
             return context;
-        } catch (GeneralSecurityException | IOException exception) {
+        } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("cannot use the node's certificate for HTTPS: " + exception, exception);
         }
     }

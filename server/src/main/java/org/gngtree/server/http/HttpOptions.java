@@ -1,6 +1,6 @@
 package org.gngtree.server.http;
 
-import org.gngtree.cluster.system.NodeCredentials;
+import org.gngtree.cluster.system.NodeKeyManager;
 import org.gngtree.server.config.SecurityConfiguration;
 import org.jspecify.annotations.Nullable;
 
@@ -13,5 +13,5 @@ public record HttpOptions(
         String bindHost, int port, @Nullable Security security, ApiLimits limits) {
 
     /** Tokens are accepted only over TLS, so the two are configured together. */
-    public record Security(NodeCredentials credentials, SecurityConfiguration tokens) {}
+    public record Security(NodeKeyManager keyManager, SecurityConfiguration tokens) {}
 }

@@ -153,7 +153,7 @@ class ClusterInitializerTest {
         ClusterConfiguration created = createMultiMachineCluster();
         var files = new ConfigurationDirectory(directory);
         String earlierKey = Files.readString(files.getCaKeyFile());
-        ClusterInitializer.rotateCertificates(directory);
+        ClusterInitializer.rotateCertificates(directory, /* keepsFormerAuthorities= */ false);
         String nodeKey = Files.readString(files.getNodeKeyFile("worker-0"));
         Files.writeString(files.getCaKeyFile(), earlierKey);
 
@@ -171,15 +171,17 @@ class ClusterInitializerTest {
         X509Certificate revoked = files.readCredentials("worker-0").certificate();
         Files.delete(files.getCaKeyFile());
 
-        ClusterInitializer.rotateCertificates(directory);
+        ClusterInitializer.rotateCertificates(directory, /* keepsFormerAuthorities= */ false);
 
         assertThat(ClusterConfiguration.read(directory)).isEqualTo(created);
         for (NodeConfiguration node : created.nodes()) {
             files.readCredentials(node.name());
         }
         assertCertifiesHost("worker-0", "a.test");
-        assertThatThrownBy(() -> revoked.verify(
-                        files.readCredentials("worker-0").caCertificate().getPublicKey()))
+        assertThatThrownBy(() -> revoked.verify(files.readCredentials("worker-0")
+                        .caCertificates()
+                        .getFirst()
+                        .getPublicKey()))
                 .isInstanceOf(SignatureException.class);
     }
 

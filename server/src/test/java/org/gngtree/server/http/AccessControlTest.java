@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.system.NodeKeyManager;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ClusterInitializer;
 import org.gngtree.server.config.ConfigurationDirectory;
@@ -55,7 +56,8 @@ class AccessControlTest {
         String adminToken = Files.readString(files.getAdminTokenFile()).strip();
         String queryToken = Files.readString(files.getQueryTokenFile()).strip();
         String storedHash = configuration.security().adminTokenHashes().getFirst();
-        var security = new HttpOptions.Security(files.readCredentials("worker-0"), configuration.security());
+        var security = new HttpOptions.Security(
+                new NodeKeyManager(files.readCredentials("worker-0")), configuration.security());
 
         try (var fixture = new ApiFixture(security, ApiFixture.DEFAULT_LIMITS)) {
             for (Route route : ApiRoutes.createRoutes(null)) {

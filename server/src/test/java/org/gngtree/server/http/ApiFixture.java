@@ -85,7 +85,7 @@ final class ApiFixture implements AutoCloseable {
         endpoint = (security == null ? "http://" : "https://") + NodeAddress.LOOPBACK_HOST + ":" + server.getPort();
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         if (security != null) {
-            builder.sslContext(createTrustingContext(security.credentials()));
+            builder.sslContext(createTrustingContext(security.keyManager().getCredentials()));
         }
         client = builder.build();
     }
@@ -170,7 +170,7 @@ final class ApiFixture implements AutoCloseable {
             throws IOException, GeneralSecurityException {
         KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
         trustStore.load(null, null);
-        trustStore.setCertificateEntry("ca", credentials.caCertificate());
+        trustStore.setCertificateEntry("ca", credentials.caCertificates().getFirst());
         TrustManagerFactory trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         trustManagers.init(trustStore);
         SSLContext context = SSLContext.getInstance("TLS");

@@ -24,6 +24,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.ScheduleStatus;
+import org.gngtree.cluster.system.NodeKeyManager;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ClusterInitializer;
 import org.gngtree.server.config.ConfigurationDirectory;
@@ -53,7 +54,8 @@ class MonitoringTest {
         adminToken = Files.readString(files.getAdminTokenFile()).strip();
         queryToken = Files.readString(files.getQueryTokenFile()).strip();
         fixture = new ApiFixture(
-                new HttpOptions.Security(files.readCredentials("worker-0"), configuration.security()),
+                new HttpOptions.Security(
+                        new NodeKeyManager(files.readCredentials("worker-0")), configuration.security()),
                 ApiFixture.DEFAULT_LIMITS);
         setNodeStatus(true, false);
     }

@@ -45,6 +45,7 @@ public final class ProcessCluster implements AutoCloseable {
 
     private final Path directory;
     private final Path configurationDirectory;
+    private final ConfigurationDirectory rotatedFiles;
     private final String host;
     private final ProxyNetwork network;
     private final List<NodeProcess> nodes = new ArrayList<>();
@@ -72,12 +73,17 @@ public final class ProcessCluster implements AutoCloseable {
             createNode(configuration, node);
         }
         ConfigurationDirectory files = new ConfigurationDirectory(configurationDirectory);
+        // The clients exist before a scenario can install the rotated certificates, so they trust both authorities.
+        rotatedFiles = new ConfigurationDirectory(Files.createDirectory(directory.resolve("rotated-configuration")));
+        configuration.write(rotatedFiles.path());
+        Files.copy(files.getCaCertificateFile(), rotatedFiles.getCaCertificateFile());
+        ClusterInitializer.rotateCertificates(rotatedFiles.path(), /* keepsFormerAuthorities= */ true);
         access = new ClusterAccess(
                 addresses.stream()
                         .map(address -> "https://" + host + ":" + address.port())
                         .toList(),
                 Files.readString(files.getAdminTokenFile()).strip(),
-                files.getCaCertificateFile());
+                Files.copy(rotatedFiles.getCaCertificateFile(), directory.resolve("client-ca.pem")));
         probe = new ApiProbe(access);
     }
 
@@ -91,6 +97,15 @@ public final class ProcessCluster implements AutoCloseable {
                 .withVariable("GNGTREE_ENDPOINT", String.join(",", access.endpoints()))
                 .withVariable("GNGTREE_TOKEN", access.token())
                 .withVariable("GNGTREE_CA_CERTIFICATE", access.caCertificate().toString());
+    }
+
+    public ConfigurationDirectory getInstalledFiles() {
+        return new ConfigurationDirectory(configurationDirectory);
+    }
+
+    /** Returns the result of {@code init --rotate-certificates --overlap}, which no node reads. */
+    public ConfigurationDirectory getRotatedFiles() {
+        return rotatedFiles;
     }
 
     public ProxyNetwork getNetwork() {
