@@ -47,7 +47,8 @@ final class ExportOptions {
                                 access.endpoint().toString(),
                                 access.region(),
                                 access.accessKeyId(),
-                                access.secretAccessKey()));
+                                access.secretAccessKey(),
+                                access.sessionToken()));
     }
 
     /** Shows the progress of {@code operation}, and cancels it if the process is interrupted. */

@@ -36,6 +36,11 @@ final class S3Options {
             throw new IllegalArgumentException("--s3-endpoint requires --s3-region and the environment variables "
                     + ACCESS_KEY_VARIABLE + " and " + SECRET_KEY_VARIABLE);
         }
-        return new S3Access(s3Endpoint, s3Region, accessKeyId, secretAccessKey, ConnectionOptions.readVariable("GNGTREE_S3_SESSION_TOKEN").orElse(null));
+        return new S3Access(
+                s3Endpoint,
+                s3Region,
+                accessKeyId,
+                secretAccessKey,
+                ConnectionOptions.readVariable("GNGTREE_S3_SESSION_TOKEN").orElse(null));
     }
 }
