@@ -7,13 +7,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BinaryOperator;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -39,6 +42,7 @@ import org.gngtree.cluster.system.TransportOptions;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ConfigurationDirectory;
 import org.gngtree.server.config.NodeConfiguration;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -47,6 +51,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class EmulatedWorkers {
     private static final Duration MIN_CONVERSION_DURATION = Duration.ofSeconds(4);
+    private static final Duration RELAY_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final SystemScheduler scheduler = new SystemScheduler();
     final Tasks tasks = new Tasks(scheduler);
@@ -56,6 +61,9 @@ final class EmulatedWorkers {
     private final TransportOptions transportOptions;
     private final Memoizer<Long, Catalog> catalogsByRevision = new Memoizer<>();
     private final Memoizer<Integer, Catalog> catalogsBySnapshotHash = new Memoizer<>();
+    /** The latest catalog of any worker. A referred worker adopts it, so the traffic between workers is not emulated. */
+    private final AtomicReference<Catalog> relayedCatalog = new AtomicReference<>(Catalog.EMPTY);
+
     private final List<Worker> runningWorkers = new ArrayList<>();
     private final AtomicLong updateBytes = new AtomicLong();
     private final AtomicLong maxSyncNanos = new AtomicLong();
@@ -105,6 +113,7 @@ final class EmulatedWorkers {
 
     void startWorkers(int workerCount) {
         stoppedNames.clear();
+        relayedCatalog.set(Catalog.EMPTY);
         for (int index = 0; index < workerCount; index++) {
             runningWorkers.add(new Worker("worker-" + index));
         }
@@ -190,6 +199,7 @@ final class EmulatedWorkers {
         private volatile Catalog catalog = Catalog.EMPTY;
         private volatile Set<String> timedOutNodes = Set.of();
         private volatile boolean isStopped;
+        private boolean isSynchronized;
 
         Worker(String name) {
             this.name = name;
@@ -219,32 +229,40 @@ final class EmulatedWorkers {
             }
         }
 
+        private LeaderMethods.SyncReply requestUpdate(boolean hasHeartbeat, @Nullable String relayName) {
+            return client.requestUpdate(new LeaderMethods.SyncRequest(
+                    catalog.revision(),
+                    catalog.historyHash(),
+                    !isSynchronized,
+                    hasHeartbeat
+                            ? new Heartbeat(
+                                    name, 1L << 50, 0, catalog.revision(), Set.of(), Set.of(), Set.of(), 0, null)
+                            : null,
+                    new SpeedReport(name, false, Set.of(), Set.of()),
+                    relayName));
+        }
+
         private void synchronize(long revision, boolean hasHeartbeat) {
             syncLock.lock();
             try {
                 if (catalog.revision() < revision) {
                     long startNanos = System.nanoTime();
-                    LeaderMethods.SyncReply reply = client.requestUpdate(new LeaderMethods.SyncRequest(
-                            catalog.revision(),
-                            catalog.historyHash(),
-                            catalog.revision() == 0,
-                            hasHeartbeat
-                                    ? new Heartbeat(
-                                            name,
-                                            1L << 50,
-                                            0,
-                                            catalog.revision(),
-                                            Set.of(),
-                                            Set.of(),
-                                            Set.of(),
-                                            0,
-                                            null)
-                                    : null,
-                            new SpeedReport(name, false, Set.of(), Set.of())));
+                    LeaderMethods.SyncReply reply = requestUpdate(hasHeartbeat, name);
+                    if (reply.referral() != null) {
+                        while (relayedCatalog.get().revision()
+                                < reply.referral().target().position().revision()) {
+                            tasks.sleep(RELAY_POLL_INTERVAL);
+                        }
+                        catalog = relayedCatalog.get();
+                        reply = requestUpdate(false, null);
+                    }
                     maxSyncNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
                     maxTimedOutCount.accumulateAndGet(reply.timedOutNodes().size(), Math::max);
                     timedOutNodes = reply.timedOutNodes();
+                    isSynchronized = true;
                     catalog = applyUpdate(catalog, client.getSnapshotTransfer().completeUpdate(reply.update()));
+                    relayedCatalog.accumulateAndGet(
+                            catalog, BinaryOperator.maxBy(Comparator.comparingLong(Catalog::revision)));
                 }
             } finally {
                 syncLock.unlock();

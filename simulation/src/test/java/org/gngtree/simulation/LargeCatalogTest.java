@@ -68,18 +68,21 @@ class LargeCatalogTest {
         scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
     }
 
-    /** The snapshot is compressed, so only random file names make it large. */
     private void growCatalog() {
         Random random = new Random(1);
         for (int importIndex = 0; importIndex < IMPORT_COUNT; importIndex++) {
-            Map<String, String> fingerprints = new TreeMap<>();
-            for (int fileIndex = 0; fileIndex < FILES_PER_IMPORT; fileIndex++) {
-                fingerprints.put(drawHexString(random, 110), drawHexString(random, 64));
-            }
-            var request = new ImportRequest(2, FILES_PER_IMPORT, null, fingerprints, null);
-            String name = "other-" + importIndex;
-            client.callNode(cluster.getNode("worker-1"), api -> api.beginImport(name, request, name));
+            beginLargeImport(client, cluster.getNode("worker-1"), "other-" + importIndex, random);
         }
+    }
+
+    /** Commits an entry of about 270 KB. Entries and snapshots are compressed, so only random file names make them large. */
+    static void beginLargeImport(Client client, SimulatedNode node, String name, Random random) {
+        Map<String, String> fingerprints = new TreeMap<>();
+        for (int fileIndex = 0; fileIndex < FILES_PER_IMPORT; fileIndex++) {
+            fingerprints.put(drawHexString(random, 110), drawHexString(random, 64));
+        }
+        var request = new ImportRequest(2, FILES_PER_IMPORT, null, fingerprints, null);
+        client.callNode(node, api -> api.beginImport(name, request, name));
     }
 
     private void recordMessageSizes() {

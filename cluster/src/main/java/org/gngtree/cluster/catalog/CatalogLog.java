@@ -16,6 +16,9 @@ public final class CatalogLog {
     /** Covers the commands that an import commits while a node loads a large snapshot. */
     private static final int MAX_RECENT_ENTRY_COUNT = 65_536;
 
+    /** A received snapshot up to this size is kept, so that a relay need not encode it again. */
+    private static final int MAX_RELAYED_SNAPSHOT_BYTES = 16 << 20;
+
     private final int maxRecentBytes;
     private final NavigableMap<Long, RecentEntry> recentEntries = new TreeMap<>();
     private long recentBytes;
@@ -60,6 +63,10 @@ public final class CatalogLog {
                 recentBytes -= recentEntries.pollFirstEntry().getValue().bytes().length;
             }
             catalog = result;
+            byte[] received = update.snapshot();
+            if (received != null && received.length <= MAX_RELAYED_SNAPSHOT_BYTES) {
+                snapshot = new Snapshot(base, received);
+            }
             if (snapshot != null && !hasEntriesAfter(snapshot.revision, snapshot.historyHash)) {
                 snapshot = null;
             }
@@ -95,6 +102,13 @@ public final class CatalogLog {
     /** Returns whether the update for a replica with {@code revision} and {@code historyHash} includes a snapshot. */
     public synchronized boolean needsSnapshot(long revision, long historyHash) {
         return (revision == 0 && catalog.revision() > 0) || !hasEntriesAfter(revision, historyHash);
+    }
+
+    /** Returns the size of the entries that follow {@code earlier}, or {@link Long#MAX_VALUE} if some are no longer kept. */
+    synchronized long countBytesAfter(Catalog earlier) {
+        return hasEntriesAfter(earlier.revision(), earlier.historyHash())
+                ? new CatalogUpdate(null, earlier.revision(), listEntriesAfter(earlier.revision())).countBytes()
+                : Long.MAX_VALUE;
     }
 
     /** Returns the encoder of the current catalog. Updates continue while it runs, and its result also serves replicas. */

@@ -50,6 +50,11 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         log.cacheSnapshot(restored, restoredSnapshot);
     }
 
+    /** See {@link CatalogLog#countBytesAfter}. */
+    public long countBytesAfter(Catalog earlier) {
+        return log.countBytesAfter(earlier);
+    }
+
     /** See {@link CatalogLog#createUpdate}. */
     public CatalogUpdate createUpdate(
             long revision, long historyHash, Function<Supplier<byte[]>, byte[]> encoderRunner) {

@@ -48,6 +48,7 @@ public final class CatalogClient {
     private final SnapshotTransfer snapshotTransfer;
     private final HistoryMarker historyMarker;
     private final CatalogReplica replica;
+    private final CatalogRelay relay;
     /** Concurrent callers share one request, so that the leader sends a large update to this node only once. */
     private final SharedAction sharedSync = new SharedAction(this::synchronizeWithHeartbeat);
 
@@ -76,6 +77,7 @@ public final class CatalogClient {
         this.historyMarker = historyMarker;
         this.snapshotTransfer = new SnapshotTransfer(scheduler, rpc);
         this.replica = new CatalogReplica(historyMarker, snapshotTransfer);
+        this.relay = new CatalogRelay(scheduler, rpc, replica);
         this.configuredAddresses = coordinatorAddresses;
         this.scheduler = scheduler;
         this.tasks = new Tasks(scheduler);
@@ -353,10 +355,24 @@ public final class CatalogClient {
     }
 
     private LeaderMethods.SyncReply synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {
+        return synchronize(linearizable, heartbeat, nodeName);
+    }
+
+    private LeaderMethods.SyncReply synchronize(
+            boolean linearizable, @Nullable Heartbeat heartbeat, @Nullable String relayName) {
         Catalog requested = getCatalog();
         LeaderMethods.SyncRequest request = new LeaderMethods.SyncRequest(
-                requested.revision(), requested.historyHash(), linearizable, heartbeat, speeds.takeReport(nodeName));
+                requested.revision(),
+                requested.historyHash(),
+                linearizable,
+                heartbeat,
+                speeds.takeReport(nodeName),
+                relayName);
         LeaderMethods.SyncReply reply = requestUpdate(request);
+        if (reply.referral() != null) {
+            relay.followReferral(reply.referral());
+            return synchronize(linearizable, null, null);
+        }
         speeds.applyReply(reply.slowNodes(), reply.startingNodes());
         timedOutNodes = reply.timedOutNodes();
         lowSpaceNodes = reply.lowSpaceNodes();

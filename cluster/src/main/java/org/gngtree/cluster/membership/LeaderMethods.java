@@ -45,18 +45,24 @@ public final class LeaderMethods {
     public record RemovalRequest(
             ClientRequest request, MemberCommands.RemoveNode command, boolean abandonsOrphanedFiles) {}
 
-    /** Asks for the changes after a revision. With {@code linearizable}, they include every earlier commit. */
+    /**
+     * Asks for the changes after a revision. With {@code linearizable}, they include every earlier commit.
+     *
+     * @param relayName the sender's name if it accepts a referral, and relays the update in turn
+     */
     public record SyncRequest(
             long revision,
             long historyHash,
 
             boolean linearizable,
             @Nullable Heartbeat heartbeat,
-            SpeedReport speedReport) {}
+            SpeedReport speedReport,
+            @Nullable String relayName) {}
 
     /**
      * The changes, the nodes without a recent heartbeat, and the workers that were recently far slower than others.
      *
+     * @param referral if set, the update is empty, and the sender must repeat its request after it has called the relay
      * @param epoch the epoch of the leader
      * @param transferId the argument for {@link #CONFIRM_RECEIPT} if the update is large
      * @param silenceNanos for how long each unresponsive node has been silent; null except in the reply to a coordinator's heartbeat
@@ -64,6 +70,7 @@ public final class LeaderMethods {
      */
     public record SyncReply(
             CatalogUpdate update,
+            CatalogRelay.@Nullable Referral referral,
             Epoch epoch,
             @Nullable Long transferId,
             Set<String> timedOutNodes,

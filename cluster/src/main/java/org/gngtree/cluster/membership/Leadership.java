@@ -34,6 +34,7 @@ import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.SharedAction;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.speed.SpeedTracker;
+import org.jspecify.annotations.Nullable;
 
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
@@ -48,6 +49,7 @@ public final class Leadership {
     private final FailureDetector failureDetector;
     private final HeartbeatPoller heartbeatPoller;
     private final UpdateThrottle updateThrottle;
+    private final RelayTree relayTree;
     private final SpeedTracker speedTracker;
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
@@ -76,6 +78,9 @@ public final class Leadership {
         this.speedTracker = new SpeedTracker(node.scheduler(), node.peers());
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
+        this.relayTree = new RelayTree(
+                node.scheduler(),
+                earlier -> stateMachine.countBytesAfter(earlier) >= UpdateThrottle.MIN_THROTTLED_BYTES);
     }
 
     public boolean isCurrent() {
@@ -162,13 +167,19 @@ public final class Leadership {
             awaitLog(log.awaitReadBarrier());
         }
         SnapshotTransfer transfer = node.catalogClient().getSnapshotTransfer();
-        CatalogUpdate update = transfer.offerUpdate(
-                stateMachine.createUpdate(request.revision(), request.historyHash(), transfer::runCodec));
+        Catalog catalog = getCatalog();
+        CatalogUpdate fullUpdate =
+                stateMachine.createUpdate(request.revision(), request.historyHash(), transfer::runCodec);
+        CatalogRelay.Referral referral = findReferral(request.relayName(), catalog, fullUpdate);
+        CatalogUpdate update = referral == null
+                ? transfer.offerUpdate(fullUpdate)
+                : new CatalogUpdate(null, request.revision(), List.of());
         recordVersionChanges();
         Long transferId = updateThrottle.beginTransfer(update.countBytes());
         Set<String> timedOutNodes = failureDetector.getTimedOutNodes();
         return new LeaderMethods.SyncReply(
                 update,
+                referral,
                 getCatalog().findEpoch(),
                 transferId,
                 timedOutNodes,
@@ -181,6 +192,16 @@ public final class Leadership {
                                 node.scheduler().getNanoTime())
                         : null,
                 historyGuard.findUnconfirmedReason().orElse(null));
+    }
+
+    /** Coordinators stay out of the tree, because the leader's builds use the replica of its own node. */
+    private CatalogRelay.@Nullable Referral findReferral(@Nullable String name, Catalog catalog, CatalogUpdate update) {
+        Member member = name == null || update.countBytes() < UpdateThrottle.MIN_THROTTLED_BYTES
+                ? null
+                : catalog.members().get(name);
+        return member != null && member.descriptor().role() == NodeRole.WORKER
+                ? relayTree.referWorker(member.descriptor(), catalog, update)
+                : null;
     }
 
     public SpeedTracker getSpeedTracker() {
