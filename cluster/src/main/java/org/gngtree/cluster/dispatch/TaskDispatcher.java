@@ -2,6 +2,7 @@ package org.gngtree.cluster.dispatch;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -69,7 +70,9 @@ public final class TaskDispatcher<R> {
     /** In order of their first attempt. */
     private final Set<Task> runningTasks = new LinkedHashSet<>();
 
+    /** Ascending, because sorting tens of thousands on every tick would occupy a core. */
     private final List<Long> finishedNanos = new ArrayList<>();
+
     private HedgePolicy speculation = SPECULATION;
     private double meanTaskWeight;
     private long totalStartedWeight;
@@ -237,9 +240,9 @@ public final class TaskDispatcher<R> {
 
     private void speculateOnStragglers() {
         int siblingCount = Math.min(queues.getWorkers().size(), unfinishedCount);
-        long reportDelayNanos = HedgePolicy.OVERDUE.getDelayNanos(finishedNanos, siblingCount);
-        long stallNanos = HedgePolicy.BUILD.getDelayNanos(finishedNanos, siblingCount);
-        long tailDelayNanos = speculation.getDelayNanos(finishedNanos, siblingCount);
+        long reportDelayNanos = HedgePolicy.OVERDUE.getDelayNanosOfSorted(finishedNanos, siblingCount);
+        long stallNanos = HedgePolicy.BUILD.getDelayNanosOfSorted(finishedNanos, siblingCount);
+        long tailDelayNanos = speculation.getDelayNanosOfSorted(finishedNanos, siblingCount);
         long earlyDelayNanos = tailDelayNanos * EARLY_SPECULATION_FACTOR;
         long duplicateBudget = getDuplicatedTaskLimit()
                 - runningTasks.stream()
@@ -331,7 +334,9 @@ public final class TaskDispatcher<R> {
     private void handleSuccess(WorkerState worker, Task task, R result, long elapsedNanos) {
         worker.runningAttemptCount--;
         if (runningTasks.remove(task)) {
-            finishedNanos.add((long) (elapsedNanos / getRelativeSize(task)));
+            long relativeNanos = (long) (elapsedNanos / getRelativeSize(task));
+            int index = Collections.binarySearch(finishedNanos, relativeNanos);
+            finishedNanos.add(index < 0 ? -index - 1 : index, relativeNanos);
             unfinishedCount--;
             String firstWorker = task.triedWorkers.getFirst();
             if (task.runningAttemptCount > 1 && !worker.name.equals(firstWorker)) {

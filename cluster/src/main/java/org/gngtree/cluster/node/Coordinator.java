@@ -38,6 +38,7 @@ import org.gngtree.cluster.schedule.ScheduleRunner;
 import org.gngtree.cluster.schedule.Schedules;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.InputBalancer;
 import org.gngtree.cluster.storage.InputCheck;
 import org.gngtree.cluster.storage.RepairPlanner;
 import org.jspecify.annotations.Nullable;
@@ -194,6 +195,11 @@ final class Coordinator {
                         leadership,
                         replicator,
                         name -> repair.findMissingRows(name).isEmpty())::planRepairs);
+        tasks.repeatWhile(
+                "Balancing input",
+                isCurrent,
+                MAINTENANCE_INTERVAL,
+                new InputBalancer(node, leadership, replicator)::balanceInput);
         tasks.repeatWhile(
                 "Rebuilding shards",
                 isCurrent,

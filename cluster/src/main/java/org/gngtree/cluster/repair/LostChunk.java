@@ -15,6 +15,10 @@ record LostChunk(long revision, Chunk chunk, int dimension, String dataset) {
     static SortedMap<String, LostChunk> listChunks(ReplicaHealth health) {
         Catalog catalog = health.getCatalog();
         SortedMap<String, LostChunk> chunks = new TreeMap<>();
+        if (catalog.blobs().values().stream().noneMatch(health::isLost)) {
+            // One pass over the files is far cheaper than a search for each chunk's.
+            return chunks;
+        }
         for (Dataset dataset : catalog.datasets().values()) {
             dataset.input().files().stream()
                     .flatMap(file -> file.chunks().stream())

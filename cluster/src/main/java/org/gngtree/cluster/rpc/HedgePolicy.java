@@ -23,10 +23,15 @@ public record HedgePolicy(Duration minDelay, double medianFactor, Duration maxDe
 
     /** Returns the delay in nanoseconds, given the durations of the finished ones among {@code callCount} calls. */
     public long getDelayNanos(List<Long> finishedNanos, int callCount) {
+        return getDelayNanosOfSorted(finishedNanos.stream().sorted().toList(), callCount);
+    }
+
+    /** Like {@link #getDelayNanos}, in constant time for the ascending {@code finishedNanos}. */
+    public long getDelayNanosOfSorted(List<Long> finishedNanos, int callCount) {
         if (finishedNanos.isEmpty() || finishedNanos.size() < callCount / 2) {
             return maxDelay.toNanos();
         }
-        long median = finishedNanos.stream().sorted().toList().get(finishedNanos.size() / 2);
+        long median = finishedNanos.get(finishedNanos.size() / 2);
         return Math.clamp((long) (median * medianFactor), minDelay.toNanos(), maxDelay.toNanos());
     }
 

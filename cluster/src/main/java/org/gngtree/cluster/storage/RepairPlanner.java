@@ -55,7 +55,13 @@ public final class RepairPlanner {
         List<MemberCommands.ChangeReplicas.Change> changes = new ArrayList<>();
         Map<RowOrigin, Boolean> isRestoringByOrigin = new HashMap<>();
         Set<String> awaitedChunks = listAwaitedChunks(health);
+        Map<List<String>, Boolean> isHealthyByReplicas = new HashMap<>();
         for (Blob blob : catalog.blobs().values()) {
+            if (isHealthyByReplicas.computeIfAbsent(blob.replicas(), workers -> isHealthy(health, placement, workers))
+                    && !health.isReportedMissing(blob)
+                    && !awaitedChunks.contains(blob.name())) {
+                continue;
+            }
             List<String> replicas = planReplicas(health, placement, targets, blob);
             if (replicas.equals(blob.replicas()) && awaitedChunks.contains(blob.name())) {
                 replicas = planSortingReplica(health, targets, blob);
@@ -71,6 +77,14 @@ public final class RepairPlanner {
         if (!changes.isEmpty()) {
             leadership.commitCommand(new MemberCommands.ChangeReplicas(changes));
         }
+    }
+
+    /** Returns whether a file on {@code workers} needs no change unless one reports it missing. Most files share their list with many others. */
+    private static boolean isHealthy(ReplicaHealth health, Placement placement, List<String> workers) {
+        return workers.size() == placement.getReplicaCount()
+                && placement.isSpread(workers)
+                && workers.stream().allMatch(worker -> health.acceptsData(worker) && !health.isRepairDue(worker))
+                && workers.stream().anyMatch(health::isAlive);
     }
 
     /** Returns the input of the running builds that wait, and of the versions with a shard to rebuild. */

@@ -35,7 +35,8 @@ final class RepairTargets {
     private final Map<String, Long> assignedBytes = new HashMap<>();
 
     private final Map<String, Integer> addedReplicaCounts = new HashMap<>();
-    private final long maxWorkerBytes;
+    /** Set together with {@link #assignedBytes}. */
+    private long maxWorkerBytes;
 
     RepairTargets(ReplicaHealth health, Placement placement) {
         this.health = health;
@@ -47,11 +48,6 @@ final class RepairTargets {
                         .add(name);
             }
         });
-        long blobBytes = health.getCatalog().blobs().values().stream()
-                .mapToLong(Blob::size)
-                .sum();
-        int workerCount = workersByZone.values().stream().mapToInt(List::size).sum();
-        maxWorkerBytes = blobBytes * placement.getReplicaCount() * Placement.MAX_LOAD_FACTOR / Math.max(1, workerCount);
     }
 
     /** Returns further workers for {@code blob}, which add the zones and replicas that {@code viableReplicas} lack. */
@@ -140,9 +136,15 @@ final class RepairTargets {
 
     private long getAssignedBytes(String worker) {
         if (assignedBytes.isEmpty()) {
+            long blobBytes = 0;
             for (Blob blob : health.getCatalog().blobs().values()) {
+                blobBytes += blob.size();
                 blob.replicas().forEach(replica -> assignedBytes.merge(replica, blob.size(), Long::sum));
             }
+            int workerCount =
+                    workersByZone.values().stream().mapToInt(List::size).sum();
+            maxWorkerBytes =
+                    blobBytes * placement.getReplicaCount() * Placement.MAX_LOAD_FACTOR / Math.max(1, workerCount);
         }
         return assignedBytes.computeIfAbsent(worker, _ -> 0L);
     }

@@ -2,9 +2,12 @@ package org.gngtree.cluster.storage;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
@@ -26,6 +29,8 @@ public final class ReplicaHealth {
     private final Map<String, MemberState> states = new HashMap<>();
     private final Map<String, List<String>> unlistedHolders = new HashMap<>();
 
+    private final Set<String> missingNames = new HashSet<>();
+
     public ReplicaHealth(Leadership leadership) {
         catalog = leadership.getCatalog();
         catalog.members().forEach((name, member) -> {
@@ -39,6 +44,7 @@ public final class ReplicaHealth {
                             leadership.hasHeartbeatTimedOut(name),
                             leadership.isRepairDue(name)));
             if (heartbeat != null) {
+                missingNames.addAll(heartbeat.missingBlobs());
                 heartbeat
                         .unlistedBlobs()
                         .forEach(blobName -> unlistedHolders
@@ -83,7 +89,9 @@ public final class ReplicaHealth {
 
     /** Returns whether every replica of {@code blob} is confirmed gone: damaged, absent or on a removed worker. */
     public boolean isLost(Blob blob) {
-        return blob.replicas().stream().allMatch(worker -> reportsMissing(worker, blob));
+        return blob.replicas().isEmpty()
+                || (isReportedMissing(blob)
+                        && blob.replicas().stream().allMatch(worker -> reportsMissing(worker, blob)));
     }
 
     /** Returns the files of shards for which {@link #findRebuildTarget} finds a worker. */
@@ -93,10 +101,22 @@ public final class ReplicaHealth {
 
     /** Returns the files with {@code replication} for which {@link #findRebuildTarget} finds a worker. */
     public List<Blob> listRebuildableBlobs(BlobKind.Replication replication) {
-        return catalog.blobs().values().stream()
+        return streamMissingBlobs()
                 .filter(blob -> BlobKind.fromName(blob.name()).getReplication() == replication
                         && findRebuildTarget(blob).isPresent())
                 .toList();
+    }
+
+    /** Returns the files that some worker reports as missing, in name order. */
+    private Stream<Blob> streamMissingBlobs() {
+        return missingNames.stream()
+                .sorted()
+                .flatMap(name -> Stream.ofNullable(catalog.blobs().get(name)));
+    }
+
+    /** Returns whether some worker reports {@code blob} as missing. */
+    boolean isReportedMissing(Blob blob) {
+        return missingNames.contains(blob.name());
     }
 
     /** Returns a live worker on which to rebuild {@code blob}, if no replica is expected to become readable. */
@@ -149,6 +169,12 @@ public final class ReplicaHealth {
 
     public boolean hasSpaceFor(String worker, Blob blob) {
         return hasUsableBytes(worker, blob.size());
+    }
+
+    /** Returns 0 for a worker without a report. */
+    long getUsableBytes(String worker) {
+        Heartbeat heartbeat = getState(worker).heartbeat();
+        return heartbeat == null ? 0 : heartbeat.usableDiskBytes();
     }
 
     boolean hasUsableBytes(String worker, long byteCount) {
