@@ -94,6 +94,15 @@ class LauncherIT {
     }
 
     @Test
+    void heapOfAWorkerGrowsWithTheMemoryOfItsMachine() throws Exception {
+        CommandResult result = Launcher.create(directory)
+                .withVariable("GNGTREE_JAVA_OPTIONS", "-XX:MaxRAM=160g -Xms32m -XshowSettings:vm")
+                .runCommand("worker", "--help");
+
+        assertThat(result.assertSuccess().err()).containsPattern("Max. Heap Size.*: 88.0\\dG");
+    }
+
+    @Test
     void passesExtraJavaOptions() throws Exception {
         CommandResult result = Launcher.create(directory)
                 .withVariable("GNGTREE_JAVA_OPTIONS", "-Dexample=1  -XshowSettings:properties")

@@ -69,7 +69,8 @@ public final class MemoryBudget {
     /** Returns how many bytes {@link MemoryPool#SHARD_CACHE} may hold now. */
     public synchronized long getShardCacheCapacity() {
         PoolState cache = getState(MemoryPool.SHARD_CACHE);
-        long unusedBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION) - (totalReservedBytes - cache.reservedBytes);
+        long otherBytes = totalReservedBytes - cache.reservedBytes + getState(MemoryPool.MANIFEST_CACHE).reservedBytes;
+        long unusedBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION) - otherBytes;
         return Math.clamp(unusedBytes, cache.maxChargedBytes, cache.limitBytes);
     }
 

@@ -145,13 +145,18 @@ public final class ManifestCache {
         }
     }
 
+    /** A version is loaded when the shard cache is fullest, so that cache first returns the memory which it has borrowed. */
     private LoadedManifest readManifest(Blob blob) {
-        byte[] bytes = fetchBytes(blob);
-        LoadedManifest loaded = node.scheduler().runWork(Scheduler.WorkClass.MANIFEST, () -> {
-            Manifest manifest = Manifest.fromBytes(bytes);
-            return new LoadedManifest(
-                    manifest, manifests.findRouter(blob.name()).orElseGet(() -> new ShardRouter(manifest)));
-        });
+        LoadedManifest loaded;
+        try (MemoryBudget.Reservation reservation = node.memory().openReservation(MemoryPool.MANIFEST_CACHE)) {
+            reservation.forceResize(MEMORY_BYTES_PER_FILE_BYTE * blob.size());
+            byte[] bytes = fetchBytes(blob);
+            loaded = node.scheduler().runWork(Scheduler.WorkClass.MANIFEST, () -> {
+                Manifest manifest = Manifest.fromBytes(bytes);
+                return new LoadedManifest(
+                        manifest, manifests.findRouter(blob.name()).orElseGet(() -> new ShardRouter(manifest)));
+            });
+        }
         manifests.addManifest(blob.name(), loaded, (long) (MANIFEST_BYTES_PER_FILE_BYTE * blob.size()));
         return loaded;
     }

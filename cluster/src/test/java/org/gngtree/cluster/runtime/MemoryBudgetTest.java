@@ -166,6 +166,15 @@ class MemoryBudgetTest {
                 .isEqualTo(budget.getFractionBytes(MemoryPool.BORROWING_FRACTION));
     }
 
+    @Test
+    void fullShardCacheReturnsMemoryToTheManifests() {
+        fillShardCache();
+        budget.openReservation(MemoryPool.BUILD_TASKS).forceResize(HEAP_BYTES / 8);
+        budget.openReservation(MemoryPool.MANIFEST_CACHE).forceResize(HEAP_BYTES / 8);
+        assertThat(sumUsage(MemoryBudget.Usage::reservedBytes))
+                .isEqualTo(budget.getFractionBytes(MemoryPool.BORROWING_FRACTION));
+    }
+
     private void fillShardCache() {
         MemoryBudget.Reservation shards = budget.openReservation(MemoryPool.SHARD_CACHE);
         shards.forceResize(budget.getLimitBytes(MemoryPool.SHARD_CACHE));

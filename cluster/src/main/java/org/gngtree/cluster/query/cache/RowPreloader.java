@@ -51,8 +51,9 @@ public final class RowPreloader {
                 .sorted(Comparator.comparing((String name) -> !BlobKind.CELLS.matchesName(name))
                         .thenComparing(name -> !roles.isPublished(name)))
                 .toList();
-        loadedNames.retainAll(names);
-        store.getCachedNames().retainAll(names);
+        Set<String> nameSet = new HashSet<>(names);
+        loadedNames.retainAll(nameSet);
+        store.getCachedNames().retainAll(nameSet);
         long freeBytes = PageCacheBudget.computeLimitBytes(node, store);
         for (String name : names) {
             long size = store.getSize(name);

@@ -266,6 +266,9 @@ public final class ShardCache {
 
     /** Evicts the unused entries that match {@code filter}, least recently used first, while {@code condition} holds. */
     private void evictEntries(Predicate<Entry> filter, BooleanSupplier condition) {
+        if (!condition.getAsBoolean()) {
+            return;
+        }
         for (Entry entry : listEntriesByLastUse()) {
             if (condition.getAsBoolean() && filter.test(entry) && removeUnusedEntry(entry)) {
                 releaseBytesAbove(entry, 0);
