@@ -2,6 +2,7 @@ package org.gngtree.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
@@ -35,8 +36,8 @@ abstract sealed class ServerCommand implements Callable<Integer> {
             names = "--data-directory",
             required = true,
             paramLabel = "DIR",
-            description = "Holds this node's data; created if missing.")
-    Path dataDirectory;
+            description = "Holds this node's data; created if missing. Repeat it for a worker with several disks.")
+    List<Path> dataDirectories;
 
     ServerCommand(NodeRole role) {
         this.role = role;
@@ -55,7 +56,7 @@ abstract sealed class ServerCommand implements Callable<Integer> {
     }
 
     void runNode() throws IOException {
-        NodeServer.run(configurationDirectory, name, dataDirectory);
+        NodeServer.run(configurationDirectory, name, dataDirectories);
     }
 
     @Command(name = "coordinator", description = "Run a coordinator in the foreground.")
@@ -83,6 +84,10 @@ abstract sealed class ServerCommand implements Callable<Integer> {
 
         @Override
         void runNode() throws IOException {
+            if (dataDirectories.size() > 1) {
+                throw new CommandFailure("a coordinator takes one --data-directory, got " + dataDirectories.size());
+            }
+            Path dataDirectory = dataDirectories.getFirst();
             if (backupFile != null) {
                 if (forceRecovery) {
                     throw new CommandFailure("--restore and --force-recovery exclude each other");
@@ -118,7 +123,9 @@ abstract sealed class ServerCommand implements Callable<Integer> {
             if (adoptedId == null) {
                 super.runNode();
             } else {
-                NodeServer.adoptCopy(configurationDirectory, name, dataDirectory, adoptedId);
+                for (Path dataDirectory : dataDirectories) {
+                    NodeServer.adoptCopy(configurationDirectory, name, dataDirectory, adoptedId);
+                }
                 console.printResult(Map.of("cluster_id", adoptedId));
             }
         }

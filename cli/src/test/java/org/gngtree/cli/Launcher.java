@@ -32,6 +32,19 @@ public record Launcher(Path script, Path outputDirectory, Map<String, String> en
     public CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
         Path errFile = Files.createTempFile(outputDirectory, "command-", ".err");
         Path outFile = Files.createTempFile(outputDirectory, "command-", ".out");
+        Process process = startProcess(outFile, errFile, arguments);
+        try {
+            assertThat(process.waitFor(Duration.ofMinutes(5)))
+                    .as("%s exits", Arrays.asList(arguments))
+                    .isTrue();
+        } finally {
+            process.destroy();
+        }
+        return new CommandResult(process.exitValue(), Files.readString(outFile), Files.readString(errFile));
+    }
+
+    /** Starts the program, which the caller must end. */
+    Process startProcess(Path outFile, Path errFile, Object... arguments) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(script), Arrays.stream(arguments))
                         .map(Object::toString)
                         .toList())
@@ -44,14 +57,6 @@ public record Launcher(Path script, Path outputDirectory, Map<String, String> en
                         || name.endsWith("JAVA_OPTIONS")
                         || name.equals("JAVA_TOOL_OPTIONS"));
         builder.environment().putAll(environment);
-        Process process = builder.start();
-        try {
-            assertThat(process.waitFor(Duration.ofMinutes(5)))
-                    .as("%s exits", builder.command())
-                    .isTrue();
-        } finally {
-            process.destroy();
-        }
-        return new CommandResult(process.exitValue(), Files.readString(outFile), Files.readString(errFile));
+        return builder.start();
     }
 }

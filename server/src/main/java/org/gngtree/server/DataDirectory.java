@@ -85,6 +85,10 @@ public final class DataDirectory implements Closeable {
         VersionedJson.writeFile(path.resolve(IDENTITY_FILE), new Identity(FORMAT_VERSION, configuredId, nodeName));
     }
 
+    Path getPath() {
+        return path;
+    }
+
     Path getBlobDirectory() {
         return path.resolve("blobs");
     }

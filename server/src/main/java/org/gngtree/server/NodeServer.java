@@ -23,6 +23,7 @@ import org.gngtree.cluster.raft.RatisLog;
 import org.gngtree.cluster.raft.RatisOptions;
 import org.gngtree.cluster.raft.RecoveryResult;
 import org.gngtree.cluster.runtime.ClusterIdentity;
+import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.system.DirectoryDisk;
@@ -69,14 +70,15 @@ public final class NodeServer {
      *
      * @throws IOException if the node cannot start, or has been replaced; the caller must then end the process
      */
-    public static void run(Path configurationDirectory, String nodeName, Path dataDirectory) throws IOException {
+    public static void run(Path configurationDirectory, String nodeName, List<Path> dataDirectories)
+            throws IOException {
         var server = new NodeServer(configurationDirectory, nodeName);
-        try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
+        try (DataDirectories directories = server.openDataDirectories(dataDirectories)) {
             // The gRPC library of Ratis logs through java.util.logging.
             SLF4JBridgeHandler.removeHandlersForRootLogger();
             SLF4JBridgeHandler.install();
             Thread.setDefaultUncaughtExceptionHandler(NodeServer::handleUncaughtFailure);
-            throw new IOException(server.startNode(directory).join());
+            throw new IOException(server.startNode(directories).join());
         }
     }
 
@@ -88,8 +90,8 @@ public final class NodeServer {
             throw new IllegalArgumentException("node %s is not a coordinator".formatted(nodeName));
         }
         DataDirectory.checkFileOwner(dataDirectory);
-        try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
-            return LogRecovery.forceRecovery(server.createRatisOptions(directory, null));
+        try (DataDirectories directories = server.openDataDirectories(List.of(dataDirectory))) {
+            return LogRecovery.forceRecovery(server.createRatisOptions(directories.getFirst(), null));
         }
     }
 
@@ -102,9 +104,9 @@ public final class NodeServer {
             backup = CatalogBackup.decodeBackup(input, backupFile.toString());
         }
         DataDirectory.checkFileOwner(dataDirectory);
-        try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
+        try (DataDirectories directories = server.openDataDirectories(List.of(dataDirectory))) {
             return LogRecovery.restoreSnapshot(
-                    server.createRatisOptions(directory, null), backup.snapshot(), backup.epoch());
+                    server.createRatisOptions(directories.getFirst(), null), backup.snapshot(), backup.epoch());
         }
     }
 
@@ -132,26 +134,29 @@ public final class NodeServer {
         }
     }
 
-    private DataDirectory openDataDirectory(Path path) throws IOException {
-        DataDirectory directory = DataDirectory.open(path, configuration.clusterId(), node.name());
+    private DataDirectories openDataDirectories(List<Path> paths) throws IOException {
+        DataDirectories directories = DataDirectories.open(paths, configuration.clusterId(), node.name());
         try {
-            RecordedNodes.updateFile(path, node, configuration.nodes());
+            for (Path path : paths) {
+                RecordedNodes.updateFile(path, node, configuration.nodes());
+            }
         } catch (IOException exception) {
-            directory.close();
+            directories.close();
             throw exception;
         }
-        return directory;
+        return directories;
     }
 
     /** Returns a future that completes, with the reason, if this node is replaced. */
-    private CompletableFuture<String> startNode(DataDirectory directory) throws IOException {
+    private CompletableFuture<String> startNode(DataDirectories directories) throws IOException {
+        DataDirectory directory = directories.getFirst();
         SecurityConfiguration tokens = configuration.security();
         MutualTls tls = tokens == null ? null : MutualTls.create(files.readCredentials(node.name()));
         HttpOptions.Security security =
                 tokens == null || tls == null ? null : new HttpOptions.Security(tls.getKeyManager(), tokens);
-        var disk = new DirectoryDisk(directory.getBlobDirectory());
+        Disk disk = directories.openDisk();
         var scheduler = new SystemScheduler();
-        var warmUp = new WorkerWarmUp(scheduler, directory.getBlobDirectory());
+        var warmUp = new WorkerWarmUp(scheduler, directories.listBlobDirectories());
         warmUp.compileSearchKernels();
         TransportOptions transportOptions = TransportOptions.createDefault(
                         configuration.clusterId(),
@@ -213,7 +218,7 @@ public final class NodeServer {
                         new RequestCounters(),
                         AuditLog.start(directory.getAuditDirectory(), AuditLog.DEFAULT_MAX_FILE_BYTES),
                         clusterNode.getMemoryBudget(),
-                        directory.getBlobDirectory()),
+                        directories.listBlobDirectories()),
                 new HttpOptions(node.getBindHost(), node.port(), security, ApiLimits.DEFAULT));
         LOGGER.info(
                 "{} listens on {} (cores: {}, heap: {} MiB, kernels: {})",

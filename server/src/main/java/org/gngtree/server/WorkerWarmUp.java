@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -51,10 +52,14 @@ final class WorkerWarmUp {
     private final Tasks tasks;
     private final long indexBytes;
 
-    WorkerWarmUp(Scheduler scheduler, Path blobDirectory) throws IOException {
+    WorkerWarmUp(Scheduler scheduler, List<Path> blobDirectories) throws IOException {
         this.scheduler = scheduler;
         this.tasks = new Tasks(scheduler);
-        this.indexBytes = Kernels.isSimd() ? sumIndexBytes(blobDirectory) : 0;
+        long byteCount = 0;
+        for (Path directory : blobDirectories) {
+            byteCount += sumIndexBytes(directory);
+        }
+        this.indexBytes = Kernels.isSimd() ? byteCount : 0;
     }
 
     /** Call it before the transport listens. Without another replica, searches then arrive at once, and would starve the compiler. */

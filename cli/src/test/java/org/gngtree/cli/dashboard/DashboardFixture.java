@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.system.SystemScheduler;
@@ -51,7 +52,7 @@ abstract class DashboardFixture {
                         new RequestCounters(),
                         auditLog,
                         new MemoryBudget(scheduler, 1L << 30),
-                        directory),
+                        List.of(directory)),
                 new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, null, ApiLimits.DEFAULT));
     }
 

@@ -19,6 +19,16 @@ public interface Disk {
         return createFile(name);
     }
 
+    /** Returns the number of real directories behind this one, each of which can fail by itself. */
+    default int getDirectoryCount() {
+        return 1;
+    }
+
+    /** Returns a variant of {@code name} that {@link #createFile} puts into one of the {@link #getDirectoryCount} directories. */
+    default String pinName(String name, int directoryIndex) {
+        return name;
+    }
+
     /** Opens a file, or throws {@link NoSuchFileException}. */
     ByteSource openFile(String name) throws IOException;
 

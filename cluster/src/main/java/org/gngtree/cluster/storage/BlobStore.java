@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -278,7 +279,7 @@ public final class BlobStore {
 
     /** Like {@link #createTemporaryFile(long)}, and writes through the page cache if {@code isCached}. */
     public TemporaryFile createTemporaryFile(long expectedBytes, boolean isCached) {
-        return createFile(expectedBytes, isCached, new TemporaryFile.WriteListener() {
+        return createFile(UnaryOperator.identity(), expectedBytes, isCached, new TemporaryFile.WriteListener() {
             @Override
             public void recordFailure(long acceptedBytes, IOException error) {
                 writeFailures.recordFailure(expectedBytes, acceptedBytes, error);
@@ -292,13 +293,14 @@ public final class BlobStore {
     }
 
     /** Creates a file whose failures are not recorded, because the {@link DiskProbe} reports them and their end itself. */
-    TemporaryFile createProbeFile() {
-        return createFile(0, false, new TemporaryFile.WriteListener() {});
+    TemporaryFile createProbeFile(int directoryIndex) {
+        return createFile(name -> disk.pinName(name, directoryIndex), 0, false, new TemporaryFile.WriteListener() {});
     }
 
-    private TemporaryFile createFile(long expectedBytes, boolean isCached, TemporaryFile.WriteListener listener) {
+    private TemporaryFile createFile(
+            UnaryOperator<String> pinner, long expectedBytes, boolean isCached, TemporaryFile.WriteListener listener) {
         checkSpace(expectedBytes);
-        String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
+        String name = pinner.apply(TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong()));
         return new TemporaryFile(disk, scheduler, name, intactFiles, abandonedNames::add, listener, isCached);
     }
 

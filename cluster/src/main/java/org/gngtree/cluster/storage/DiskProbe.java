@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes, fsyncs and reads a small file periodically, to detect a disk that fails or hangs. See journal/disk-failures.md. An operation on any
+ * Writes, fsyncs and reads a small file in each directory periodically, to detect a disk that fails or hangs. See journal/disk-failures.md. An operation on any
  * other file that exceeds its timeout counts as a hang too, because it cannot be cancelled and each repetition blocks another thread.
  */
 public final class DiskProbe {
@@ -35,7 +35,7 @@ public final class DiskProbe {
 
     /** Writes {@code bytes} to a temporary file, and reads them from the device. */
     public void writeAndRead(ByteBuffer bytes) {
-        try (TemporaryFile file = store.createProbeFile()) {
+        try (TemporaryFile file = store.createProbeFile(0)) {
             file.appendBytes(bytes);
             file.readContents();
         }
@@ -82,7 +82,7 @@ public final class DiskProbe {
 
     private void probeDisk() {
         checkRunningOperations();
-        CompletableFuture<Boolean> result = tasks.forkTask(this::tryWriteFile);
+        CompletableFuture<Boolean> result = tasks.forkTask(this::tryWriteFiles);
         if (!tasks.awaitDone(result, TIMEOUT)) {
             isHung = true;
             LOG.warn(
@@ -114,11 +114,20 @@ public final class DiskProbe {
         }
     }
 
-    private boolean tryWriteFile() {
-        try (TemporaryFile file = store.createProbeFile()) {
-            file.appendBytes(ByteBuffer.allocate(1));
-            file.syncContents();
-            isReadable = tryReadFile(file);
+    private boolean tryWriteFiles() {
+        try {
+            boolean hasReadAll = true;
+            for (int index = 0; index < disk.getDirectoryCount() && hasReadAll; index++) {
+                try (TemporaryFile file = store.createProbeFile(index)) {
+                    file.appendBytes(ByteBuffer.allocate(1));
+                    file.syncContents();
+                    hasReadAll = tryReadFile(file);
+                    if (!hasReadAll) {
+                        isReadable = false;
+                    }
+                }
+            }
+            isReadable = hasReadAll;
             return true;
         } catch (UncheckedIOException error) {
             if (isWritable) {

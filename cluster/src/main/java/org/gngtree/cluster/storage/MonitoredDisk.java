@@ -143,6 +143,16 @@ public final class MonitoredDisk implements Disk {
     }
 
     @Override
+    public int getDirectoryCount() {
+        return disk.getDirectoryCount();
+    }
+
+    @Override
+    public String pinName(String name, int directoryIndex) {
+        return disk.pinName(name, directoryIndex);
+    }
+
+    @Override
     public WritableFile createCachedFile(String name) throws IOException {
         return new MonitoredFile(name, runMetadataOperation("creation", name, () -> disk.createCachedFile(name)));
     }

@@ -64,6 +64,14 @@ public final class OrphanedFiles {
         return fileName.startsWith(HISTORY_PREFIX);
     }
 
+    /** Makes the stopped node with {@code disk} compare its files with the catalog again. */
+    public static void forgetHistory(Disk disk) throws IOException {
+        for (String savedId : listSuffixes(disk.listFiles(), HISTORY_PREFIX)) {
+            disk.deleteFile(HISTORY_PREFIX + savedId);
+        }
+        disk.syncDirectory();
+    }
+
     /** Returns whether the files have been compared with a catalog of {@code expectedHistoryId}. */
     public boolean hasHistory(String expectedHistoryId) {
         return expectedHistoryId.equals(historyId);

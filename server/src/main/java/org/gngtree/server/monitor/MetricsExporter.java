@@ -36,14 +36,12 @@ public final class MetricsExporter {
     public static byte[] exportMetrics(ClusterApi api, NodeMonitors monitors) {
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         // A gauge refers weakly to the object that it measures.
-        var diskSpace = new DiskSpaceMetrics(monitors.dataDirectory().toFile());
+        List<DiskSpaceMetrics> diskSpace = monitors.dataDirectories().stream()
+                .map(directory -> new DiskSpaceMetrics(directory.toFile()))
+                .toList();
         try {
-            List.of(
-                            diskSpace,
-                            new JvmMemoryMetrics(),
-                            new ProcessorMetrics(),
-                            new UptimeMetrics(),
-                            new FileDescriptorMetrics())
+            diskSpace.forEach(binder -> binder.bindTo(registry));
+            List.of(new JvmMemoryMetrics(), new ProcessorMetrics(), new UptimeMetrics(), new FileDescriptorMetrics())
                     .forEach(binder -> binder.bindTo(registry));
             addRequestMetrics(registry, monitors);
             var gauges = new Gauges(registry);

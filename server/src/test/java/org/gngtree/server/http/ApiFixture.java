@@ -79,7 +79,7 @@ final class ApiFixture implements AutoCloseable {
                 new RequestCounters(),
                 AuditLog.start(auditDirectory, AuditLog.DEFAULT_MAX_FILE_BYTES),
                 new MemoryBudget(scheduler, HEAP_BYTES),
-                auditDirectory);
+                List.of(auditDirectory));
         server = ApiServer.start(
                 api, createAuthority(), monitors, new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, security, limits));
         endpoint = (security == null ? "http://" : "https://") + NodeAddress.LOOPBACK_HOST + ":" + server.getPort();

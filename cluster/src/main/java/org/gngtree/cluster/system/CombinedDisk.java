@@ -1,0 +1,187 @@
+package org.gngtree.cluster.system;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.cluster.runtime.Disk;
+import org.gngtree.core.data.ByteSource;
+
+/**
+ * Several directories, usually on different devices, as one disk. A file stays in the directory in which it was created. A directory that
+ * fails makes the whole disk fail, since listings, deletions and syncs involve all. Thread-safe. See journal/data-directories.md.
+ *
+ * <p>A crash or a returning directory can leave a name in two directories. Reads then use either file, and a deletion or a rename removes both.
+ */
+public final class CombinedDisk implements Disk {
+    private static final char PIN_SEPARATOR = '@';
+
+    private final List<Disk> directories;
+
+    /** Only saves searches, so it may lack any file. */
+    private final Map<String, Disk> directoriesByName = new ConcurrentHashMap<>();
+
+    private final AtomicInteger creationCount = new AtomicInteger();
+
+    private CombinedDisk(List<Disk> directories) {
+        this.directories = List.copyOf(directories);
+    }
+
+    /** Returns the disk with the files of all {@code directories}, of which there must be at least one. */
+    public static Disk combineDirectories(List<Disk> directories) {
+        return directories.size() == 1 ? directories.getFirst() : new CombinedDisk(directories);
+    }
+
+    @Override
+    public int getDirectoryCount() {
+        return directories.size();
+    }
+
+    @Override
+    public WritableFile createFile(String name) throws IOException {
+        return directories.get(chooseDirectory(name)).createFile(name);
+    }
+
+    @Override
+    public String pinName(String name, int directoryIndex) {
+        return name + PIN_SEPARATOR + directoryIndex;
+    }
+
+    @Override
+    public WritableFile createCachedFile(String name) throws IOException {
+        return directories.get(chooseDirectory(name)).createCachedFile(name);
+    }
+
+    /** Takes the directories in turn, which uses all devices, but skips those with less than half of the most free space. */
+    private int chooseDirectory(String name) throws IOException {
+        if (hasFile(name)) {
+            throw new FileAlreadyExistsException(name);
+        }
+        int separatorIndex = name.indexOf(PIN_SEPARATOR);
+        if (separatorIndex >= 0) {
+            return Integer.parseInt(name.substring(separatorIndex + 1));
+        }
+        long[] usableBytes = new long[directories.size()];
+        long maxBytes = 0;
+        for (int index = 0; index < usableBytes.length; index++) {
+            usableBytes[index] = directories.get(index).getUsableBytes();
+            maxBytes = Math.max(maxBytes, usableBytes[index]);
+        }
+        while (true) {
+            int index = Math.floorMod(creationCount.getAndIncrement(), usableBytes.length);
+            if (usableBytes[index] >= maxBytes / 2) {
+                return index;
+            }
+        }
+    }
+
+    private boolean hasFile(String name) throws IOException {
+        try (var _ = openFile(name)) {
+            return true;
+        } catch (NoSuchFileException error) {
+            return false;
+        }
+    }
+
+    @Override
+    public ByteSource openFile(String name) throws IOException {
+        return accessFile(name, directory -> directory.openFile(name));
+    }
+
+    @Override
+    public ByteSource openUncached(String name) throws IOException {
+        return accessFile(name, directory -> directory.openUncached(name));
+    }
+
+    /** The replaced file is deleted only once the new one is durable, because it may be the last copy of some rows. */
+    @Override
+    public void renameFile(String source, String target) throws IOException {
+        Disk holder = accessFile(source, directory -> {
+            directory.renameFile(source, target);
+            return directory;
+        });
+        directoriesByName.remove(source);
+        directoriesByName.put(target, holder);
+        holder.syncDirectory();
+        for (Disk directory : directories) {
+            if (!directory.equals(holder)) {
+                directory.deleteFile(source);
+                directory.deleteFile(target);
+            }
+        }
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        for (Disk directory : directories) {
+            directory.deleteFile(name);
+        }
+        directoriesByName.remove(name);
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        SortedSet<String> names = new TreeSet<>();
+        for (Disk directory : directories) {
+            names.addAll(directory.listFiles());
+        }
+        return List.copyOf(names);
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        for (Disk directory : directories) {
+            directory.syncDirectory();
+        }
+    }
+
+    /** Counts each volume once, and saturates, because elastic file systems report up to 2^63 bytes. */
+    @Override
+    public long getUsableBytes() throws IOException {
+        Map<Long, Long> bytesByVolume = new HashMap<>();
+        for (Disk directory : directories) {
+            bytesByVolume.put(directory.getVolumeId(), directory.getUsableBytes());
+        }
+        return (long)
+                bytesByVolume.values().stream().mapToDouble(Long::doubleValue).sum();
+    }
+
+    @Override
+    public long getVolumeId() {
+        return directories.getFirst().getVolumeId();
+    }
+
+    @Override
+    public long getMachineMemoryBytes() {
+        return directories.getFirst().getMachineMemoryBytes();
+    }
+
+    /** Applies {@code access} to the directory that has file {@code name}. A failing directory hides no file of another. */
+    private <T> T accessFile(String name, FileAccess<T> access) throws IOException {
+        Disk known = directoriesByName.get(name);
+        int firstIndex = known == null ? 0 : directories.indexOf(known);
+        IOException failure = new NoSuchFileException(name);
+        for (int offset = 0; offset < directories.size(); offset++) {
+            Disk directory = directories.get((firstIndex + offset) % directories.size());
+            try {
+                T result = access.accessFile(directory);
+                directoriesByName.put(name, directory);
+                return result;
+            } catch (IOException error) {
+                failure = error instanceof NoSuchFileException ? failure : error;
+            }
+        }
+        throw failure;
+    }
+
+    @FunctionalInterface
+    private interface FileAccess<T> {
+        T accessFile(Disk directory) throws IOException;
+    }
+}

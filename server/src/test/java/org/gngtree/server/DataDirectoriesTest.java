@@ -1,0 +1,61 @@
+package org.gngtree.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.gngtree.cluster.runtime.Disk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoriesTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+    private static final String HISTORY_MARKER = "history-epoch-1";
+
+    @TempDir
+    Path root;
+
+    /** The marker states that every orphaned file is marked, which need not hold for other directories than those of the last start. */
+    @Test
+    void everyChangeOfTheDirectoriesDropsTheHistoryMarker() throws IOException {
+        assertThat(restartWithMarker("a")).isFalse();
+        assertThat(restartWithMarker("a")).isTrue();
+        assertThat(restartWithMarker("a", "b")).as("an added directory").isFalse();
+        assertThat(restartWithMarker("b", "a")).as("another order").isTrue();
+        assertThat(restartWithMarker("a")).as("an omitted directory").isFalse();
+        assertThat(restartWithMarker("a")).isTrue();
+        assertThat(restartWithMarker("a", "b")).as("a returning directory").isFalse();
+        assertThat(restartWithMarker("a", "c")).as("a replaced directory").isFalse();
+        assertThat(restartWithMarker("a", "c")).isTrue();
+    }
+
+    @Test
+    void refusesARepeatedDirectoryAndThatOfAnotherNode() throws IOException {
+        DataDirectory.open(root.resolve("other"), CLUSTER_ID, "worker-1").close();
+        Files.createSymbolicLink(root.resolve("link"), root.resolve("a"));
+
+        assertThatThrownBy(() -> openDirectories("a", "link")).hasMessageContaining("link are the same");
+        assertThatThrownBy(() -> openDirectories("a", "other")).hasMessageContaining("other belongs to worker-1");
+        openDirectories("a").close();
+    }
+
+    /** Returns whether the marker has survived the start, and creates it in directory {@code a}. */
+    private boolean restartWithMarker(String... names) throws IOException {
+        try (DataDirectories directories = openDirectories(names)) {
+            Disk disk = directories.openDisk();
+            boolean hasMarker = disk.listFiles().contains(HISTORY_MARKER);
+            Files.write(root.resolve("a/blobs").resolve(HISTORY_MARKER), new byte[0]);
+            return hasMarker;
+        }
+    }
+
+    private DataDirectories openDirectories(String... names) throws IOException {
+        List<Path> paths = Stream.of(names).map(root::resolve).toList();
+        return DataDirectories.open(paths, CLUSTER_ID, "worker-0");
+    }
+}
