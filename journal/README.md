@@ -67,6 +67,9 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [K254-orphaned-files](K254-orphaned-files.md) | Keeping the files that a restored or recovered catalog lacks |
 | | [heartbeat-overload](heartbeat-overload.md) | Polling late heartbeats, and batching the commits of a conversion |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
+| | [ten-billion-rows](ten-billion-rows.md) | The limits at 10 billion rows: catalog relays, the leader's passes, manifests, memory and disk |
+| | [input-balance](input-balance.md) | Moving input to added workers with few new copysets |
+| | [data-directories](data-directories.md) | Several disks per worker, and what happens when one is missing |
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
 | | [cluster-identity](cluster-identity.md) | A new cluster id for each restore or forced recovery |
