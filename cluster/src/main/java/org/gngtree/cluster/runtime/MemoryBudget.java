@@ -69,7 +69,9 @@ public final class MemoryBudget {
     /** Returns how many bytes {@link MemoryPool#SHARD_CACHE} may hold now. */
     public synchronized long getShardCacheCapacity() {
         PoolState cache = getState(MemoryPool.SHARD_CACHE);
-        long otherBytes = totalReservedBytes - cache.reservedBytes + getState(MemoryPool.MANIFEST_CACHE).reservedBytes;
+        long manifestBytes = getState(MemoryPool.MANIFEST_CACHE).reservedBytes
+                - getFractionBytes(MemoryPool.UNCHARGED_MANIFEST_FRACTION);
+        long otherBytes = totalReservedBytes - cache.reservedBytes + Math.max(0, manifestBytes);
         long unusedBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION) - otherBytes;
         return Math.clamp(unusedBytes, cache.maxChargedBytes, cache.limitBytes);
     }

@@ -63,6 +63,9 @@ public enum MemoryPool {
     /** The part of the catalog that lies outside {@link #TOTAL_FRACTION}. */
     public static final double UNCHARGED_CATALOG_FRACTION = 1.0 / 32;
 
+    /** Above this, {@link #MANIFEST_CACHE} counts towards {@link #BORROWING_FRACTION}. */
+    static final double UNCHARGED_MANIFEST_FRACTION = 1.0 / 32;
+
     /** The part of {@link #SHARD_CACHE} that counts towards the total, and that other pools cannot reclaim. */
     static final double OWN_SHARD_CACHE_FRACTION = 3.0 / 16;
 

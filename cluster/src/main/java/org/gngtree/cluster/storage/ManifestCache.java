@@ -145,11 +145,11 @@ public final class ManifestCache {
         }
     }
 
-    /** A version is loaded when the shard cache is fullest, so that cache first returns the memory which it has borrowed. */
+    /** A version is loaded when the shard cache is fullest, so that cache first returns borrowed memory for a large manifest. */
     private LoadedManifest readManifest(Blob blob) {
         LoadedManifest loaded;
-        try (MemoryBudget.Reservation reservation = node.memory().openReservation(MemoryPool.MANIFEST_CACHE)) {
-            reservation.forceResize(MEMORY_BYTES_PER_FILE_BYTE * blob.size());
+        try (MemoryBudget.Reservation reservation = node.memory().openReservation(MemoryPool.MANIFEST_LOADS)) {
+            reservation.forceResize(Math.max(0, MEMORY_BYTES_PER_FILE_BYTE * blob.size() - MAX_REQUEST_BYTES));
             byte[] bytes = fetchBytes(blob);
             loaded = node.scheduler().runWork(Scheduler.WorkClass.MANIFEST, () -> {
                 Manifest manifest = Manifest.fromBytes(bytes);

@@ -172,7 +172,8 @@ class MemoryBudgetTest {
         budget.openReservation(MemoryPool.BUILD_TASKS).forceResize(HEAP_BYTES / 8);
         budget.openReservation(MemoryPool.MANIFEST_CACHE).forceResize(HEAP_BYTES / 8);
         assertThat(sumUsage(MemoryBudget.Usage::reservedBytes))
-                .isEqualTo(budget.getFractionBytes(MemoryPool.BORROWING_FRACTION));
+                .isEqualTo(budget.getFractionBytes(
+                        MemoryPool.BORROWING_FRACTION + MemoryPool.UNCHARGED_MANIFEST_FRACTION));
     }
 
     private void fillShardCache() {
