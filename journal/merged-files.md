@@ -41,3 +41,18 @@ until none is running. Queries never read it, because it lacks later deletions.
 
 A backup lists small chunks that have been deleted since, or a merged one that was split. A successor's name now has its last id too, and the recovery takes each id from the newest
 orphaned chunk that spans it. Row files can restore the rows of such a chunk but not its labels, so a lost column file now starts the recovery as well.
+
+## Measurements
+
+1,000 enrolments of 100 rows, five per second, on the [cluster of four workers](unindexed-rows.md#measurements) left 9 merged chunks. The median enrolment took 0.23 s
+in the first half and 0.20 s in the second, and a print with those 100,000 unindexed rows 1.01 s against 1.04 s without. Removing a merged file took 0.26 to 0.39 s.
+Builds were not compared with the unmerged layout.
+
+| Record | Bytes per import | A year at one per second, calculated |
+|---|--:|--:|
+| Unmerged | 1,300 | 41 GB |
+| A named file with digests (calculated) | about 200 | 6 GB |
+| Rows without a name (`MergedFilesTest`) | under 3 | under 0.1 GB |
+
+Only unnamed rows thus last for years at that rate. The command also downloads the record of every named file before an import. Independently of merging, an import and its
+idempotency key stay in the catalog for 7 days, which is 600,000 of each.

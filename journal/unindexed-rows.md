@@ -51,6 +51,35 @@ The tail must fit the workers' cache. Above that, a scan of the chunks would be 
 the problem. The query instead submits a build and replies 503, which clients retry. Imports submit none, so a program that never sets the field sees no version
 that it did not ask for. After a rollback, or a failed or cancelled build, the operator decides.
 
+## Measurements
+
+`benchmarks/measure-enrolment`, on `manifold` rows of 64 dimensions with two attributes. All nodes and the client shared three cores with other jobs, at a load of
+about 200, so the nodes' processor seconds (in parentheses) are the steadier figure. The disk held 8 million rows with one replica, not the 20 million of the target.
+
+Each round adds 0.5%, and then 0.5% more while it deletes 2% of the persons. A print is the median of five candidates requests. The target was 1.2 times.
+
+| Seconds | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| Print | 1.85 (2.91) | 2.62 (3.54) | 1.82 (2.96) |
+| With unindexed and deleted rows | 1.97 (3.23) | 2.12 (3.40) | 2.22 (3.31) |
+| The first of those, which builds runs and masks | 2.75 (5.02) | 2.95 (4.35) | 2.93 (4.21) |
+| Night | 16.1 (30.4) | 19.3 (31.8) | 15.5 (29.1) |
+| Night with deletions | 19.3 (35.1) | 16.2 (31.7) | 14.3 (25.9) |
+
+By processor time, prints took 0.96 to 1.12 times as long and nights 0.89 to 1.15. The worst elapsed ratios were 1.22 and 1.20.
+
+| Import of 100 rows until a candidate list has the person; median (maximum after the first) | 8M rows, one worker | 1M rows, three coordinators, four workers |
+|---|--:|--:|
+| HTTP | 0.18 (0.43) | 0.16 (0.20) |
+| Python | 0.27 (0.44) | 0.18 (0.21) |
+| Java | 0.27 (0.40) | 0.20 (0.23) |
+| Two commands | **6.8** (7.1) | **4.1** (5.0) |
+
+The commands miss the target of a second through the JVM's start: `--version` alone took 1.6 to 1.9 s there. See [command-line](command-line.md) for the options.
+
+On the larger cluster, 2,900 rows were found after 0.25 s, and the first query after an import of 100,000 took 0.39 to 0.47 s. The leader's catalog
+costs a single query 8 to 11 ms on top of 13, and could overlap the search of the version. No run has checked the calculations for 400 workers.
+
 ## A wrong answer that the simulation found
 
 The tree builder reorders its rows once they exceed a leaf, and the masks still assumed id order. Every scripted test had runs below 1,024 rows, and the

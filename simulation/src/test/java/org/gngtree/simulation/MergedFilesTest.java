@@ -217,6 +217,8 @@ class MergedFilesTest {
             scenario.scripted.convergence.waitUntilResolved(
                     "merge", () -> scenario.listChunks().size() < 64 ? null : "pending");
             assertThat(listFiles()).isEqualTo(importedFiles);
+            assertThat(client.<List<FileIdentity>>callWithRetries("identities", api -> api.listFileIdentities(DATASET)))
+                    .hasSizeLessThan(64);
             MergedFiles merged = cluster.getCommittedCatalog()
                     .requireDataset(DATASET)
                     .input()

@@ -62,6 +62,13 @@ public record DatasetInput(
         return listIdentities(_ -> true);
     }
 
+    /** Like {@link #listIdentities()}, without the merged rows that have no file name, which no import can repeat. */
+    public List<FileIdentity> listRepeatableIdentities() {
+        return listIdentities(merged -> merged.keyHashes().length > 0).stream()
+                .filter(file -> !MergedFiles.lacksChecksums(file))
+                .toList();
+    }
+
     /** Like {@link #listIdentities()}, but decodes only the merged files that pass {@code filter}. */
     List<FileIdentity> listIdentities(Predicate<MergedFiles> filter) {
         SortedMap<Long, FileIdentity> identities = new TreeMap<>();

@@ -57,8 +57,12 @@ public record MergedFiles(
         return file.fingerprint() == null
                 && file.vectorDigest() == null
                 && (DEFAULT_NAME.matcher(file.name()).matches()
-                        || (file.name().equals(EditedFile.NO_NAME)
-                                && file.chunks().getFirst().rowChecksum().equals(NO_CHECKSUM)));
+                        || (file.name().equals(EditedFile.NO_NAME) && lacksChecksums(file)));
+    }
+
+    static boolean lacksChecksums(FileIdentity file) {
+        return file.chunks().size() == 1
+                && NO_CHECKSUM.equals(file.chunks().getFirst().rowChecksum());
     }
 
     /** Returns one hash for the name of {@code file}, and one for each key by which another file can equal it. */

@@ -96,6 +96,6 @@ final class NodeImportApi implements ImportApi {
 
     @Override
     public List<FileIdentity> listFileIdentities(String dataset) {
-        return catalogClient.readLatest().requireDataset(dataset).input().listIdentities();
+        return catalogClient.readLatest().requireDataset(dataset).input().listRepeatableIdentities();
     }
 }
