@@ -139,6 +139,14 @@ public final class SplitPlanes {
             }
         }
 
+        /** Like {@link #computeLowerBound(int)}, but uses only the nearest centre's plane if that exceeds {@code limit}. */
+        public double computeLowerBound(int child, double limit) {
+            double planeOffset = computeOffset(child, siblings[0]);
+            double separation = getSeparation(child, siblings[0]);
+            double squaredOffset = planeOffset * Math.abs(planeOffset) * (1 - MARGIN);
+            return squaredOffset > limit * separation && separation > 0 ? squaredOffset / separation : computeLowerBound(child);
+        }
+
         /** Returns a half-space that contains the rows of {@code child}. */
         public Halfspace computeHalfspace(int child) {
             if (computeLowerBound(child) == 0) {

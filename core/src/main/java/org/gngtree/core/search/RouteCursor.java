@@ -3,6 +3,7 @@ package org.gngtree.core.search;
 import java.util.BitSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.filter.SplitPlanes;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class RouteCursor {
     private final QueryShape shape;
     private final BitSet shards;
+    private final Predicate<RouteNode> hasRows;
     private final Queue<Match> entries = new PriorityQueue<>();
 
-    /** @param shards the shards whose subtrees are yielded; the caller may clear bits between calls */
-    RouteCursor(@Nullable RouteNode root, QueryShape shape, BitSet shards) {
+    /**
+     * @param shards the shards whose subtrees are yielded; the caller may clear bits between calls
+     * @param hasRows returns false for a subtree of those shards that need not be yielded
+     */
+    RouteCursor(@Nullable RouteNode root, QueryShape shape, BitSet shards, Predicate<RouteNode> hasRows) {
+        this.hasRows = hasRows;
         this.shape = shape;
         this.shards = shards;
         if (root != null) {
@@ -55,12 +61,15 @@ final class RouteCursor {
 
     private void enqueueChildren(RouteNode node, Halfspace halfspace, double lowerBound, double limit) {
         SplitPlanes planes = node.planes();
-        SplitPlanes.ChildBounds bounds = planes == null ? null : planes.new ChildBounds(shape.getCentre(), halfspace);
+        SplitPlanes.ChildBounds bounds = null;
         for (RouteNode child : node.children()) {
-            if (!child.overlapsShards(shards)) {
+            if (!child.overlapsShards(shards) || (child.children().isEmpty() && !hasRows.test(child))) {
                 continue;
             }
-            double planeBound = bounds == null ? 0 : bounds.computeLowerBound(child.childIndex());
+            if (bounds == null && planes != null) {
+                bounds = planes.new ChildBounds(shape.getCentre(), halfspace);
+            }
+            double planeBound = bounds == null ? 0 : bounds.computeLowerBound(child.childIndex(), shape.getSquaredExtent(limit));
             if (planeBound <= shape.getSquaredExtent(limit)) {
                 // The extent of a box never shrinks, so a half-space that stays far within it is of no use.
                 boolean isBall = shape instanceof QueryShape.Ball;

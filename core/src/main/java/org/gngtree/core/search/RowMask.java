@@ -6,7 +6,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import org.gngtree.core.shard.CodedRows;
+import org.gngtree.core.shard.IndexNode;
 import org.gngtree.core.shard.IndexSegment;
+import org.gngtree.core.shard.ShardIndex;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one shard that a search may return, as one bit per row index. Thread-safe, so that tasks can share it. */
 public final class RowMask {
@@ -16,6 +19,9 @@ public final class RowMask {
 
     /** By the row index of a segment's first code. */
     private final Map<Integer, MaskedSegment> segments = new ConcurrentHashMap<>();
+
+    /** The indexes of the subtrees with a row, once a search has asked for them. */
+    private volatile @Nullable BitSet matchingSubtrees;
 
     /** Copies {@code rows}, which are row indexes of a shard with {@code shardRowCount} rows. */
     public RowMask(BitSet rows, int shardRowCount) {
@@ -77,6 +83,20 @@ public final class RowMask {
 
     int getShardRowCount() {
         return shardRowCount;
+    }
+
+    /** {@code shard} must be that of this mask. */
+    boolean hasRowsInSubtree(ShardIndex shard, int subtreeIndex) {
+        BitSet subtrees = matchingSubtrees;
+        if (subtrees == null) {
+            subtrees = new BitSet();
+            for (int index = 0; index < shard.getSubtrees().size(); index++) {
+                IndexNode root = shard.getSubtrees().get(index).getRoot();
+                subtrees.set(index, containsRows(root.firstRow(), root.getEndRow(), 1));
+            }
+            matchingSubtrees = subtrees;
+        }
+        return subtrees.get(subtreeIndex);
     }
 
     boolean containsRow(int row) {

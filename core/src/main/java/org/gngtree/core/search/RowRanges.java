@@ -51,7 +51,7 @@ final class RowRanges {
             if (!visit.overlapsRows(firstRow, endRow)) {
                 continue;
             }
-            double lowerBound = Math.max(parentBound, bounds.computeLowerBound(tree.getChildIndex(position)));
+            double lowerBound = Math.max(parentBound, bounds.computeLowerBound(tree.getChildIndex(position), limit));
             if (lowerBound <= limit) {
                 PlaneTree child = tree.getChild(position);
                 if (child == null) {

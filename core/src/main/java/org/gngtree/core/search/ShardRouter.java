@@ -2,6 +2,7 @@ package org.gngtree.core.search;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.gngtree.core.shard.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ public final class ShardRouter {
     /** Returns the nearest shards outside {@code searchedShards}, until they hold {@code minRowCount} rows or none is left within the squared distance {@code bound}. */
     public BitSet selectNearestShards(Query query, BitSet searchedShards, long minRowCount, double bound) {
         BitSet remaining = createComplement(searchedShards);
-        RouteCursor cursor = openCursor(query, remaining);
+        RouteCursor cursor = openCursor(query, remaining, _ -> true);
         BitSet selected = new BitSet();
         for (long rowCount = 0; rowCount < minRowCount; ) {
             RouteCursor.Match match = cursor.findNextSubtree(bound);
@@ -79,7 +80,7 @@ public final class ShardRouter {
      */
     public BitSet selectShards(Query query, double bound) {
         BitSet excluded = createComplement(new BitSet());
-        RouteCursor cursor = openCursor(query, excluded);
+        RouteCursor cursor = openCursor(query, excluded, _ -> true);
         QueryShape shape = QueryShape.of(query);
         double limit = new HitCollector(query, bound).getDistanceLimit();
         int maxShardCount = rowCounts.length / MIN_TERMINAL_NODE_COUNT;
@@ -93,9 +94,9 @@ public final class ShardRouter {
         return createComplement(excluded);
     }
 
-    RouteCursor openCursor(Query query, BitSet shards) {
+    RouteCursor openCursor(Query query, BitSet shards, Predicate<RouteNode> hasRows) {
         query.checkDimension(dimension);
-        return new RouteCursor(root, QueryShape.of(query), shards);
+        return new RouteCursor(root, QueryShape.of(query), shards, hasRows);
     }
 
     private BitSet createComplement(BitSet shards) {

@@ -21,8 +21,14 @@ interface VisitQueue {
     }
 
     private static VisitQueue descendUpperTree(ScopedQuery task, ScopedQuery.Route route) {
-        RouteCursor cursor = route.router().openCursor(task.query(), route.shardIndexes());
         int[] shardIndexes = route.shardIndexes().stream().toArray();
+        @Nullable RowMask[] masks = new RowMask[shardIndexes.length];
+        Arrays.setAll(masks, task::findRowMask);
+        RouteCursor cursor = route.router().openCursor(task.query(), route.shardIndexes(), node -> {
+            int shard = Arrays.binarySearch(shardIndexes, node.shards()[0]);
+            RowMask mask = masks[shard];
+            return mask == null || mask.hasRowsInSubtree(task.shards().get(shard), node.subtreeIndex());
+        });
         return limit -> {
             RouteCursor.Match match = cursor.findNextSubtree(limit);
             if (match == null) {

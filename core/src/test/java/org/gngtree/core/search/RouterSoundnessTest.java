@@ -134,6 +134,7 @@ class RouterSoundnessTest {
         SplitPlanes.ChildBounds bounds = new SplitPlanes(centres, radii).new ChildBounds(shape.getCentre(), parent);
         Halfspace halfspace = bounds.computeHalfspace(child);
         assertThat(bounds.computeLowerBound(child)).isLessThanOrEqualTo(shape.getSquaredExtent(limit));
+        assertThat(bounds.computeLowerBound(child, 0)).isLessThanOrEqualTo(shape.getSquaredExtent(limit));
         assertThat(shape.measureHalfspace(halfspace)).isBetween(0.0, limit);
         return halfspace;
     }
