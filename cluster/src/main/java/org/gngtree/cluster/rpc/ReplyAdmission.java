@@ -54,24 +54,31 @@ public final class ReplyAdmission {
     /** Starts {@code producer} once its memory is reserved and the send queues have room for its reply. */
     public <R> CompletableFuture<R> startReply(
             RpcMethod.Purpose purpose, Cost cost, Supplier<CompletableFuture<R>> producer) {
-        return produceReply(purpose, budget.startReservation(selectPool(purpose, cost), cost.peakBytes, getMaxWait(purpose)), cost, producer);
+        return produceReply(
+                purpose,
+                budget.startReservation(selectPool(purpose, cost), cost.peakBytes, getMaxWait(purpose)),
+                cost,
+                producer);
     }
 
     /** Like {@link #startReply}, for a part of a large batch. Those queue outside the pools, where they would displace other searches. */
     public <R> CompletableFuture<R> startBatchReply(
             Duration timeout, Cost cost, Supplier<CompletableFuture<R>> producer) {
-        return produceReply(RpcMethod.Purpose.QUERY, largeBatches.startReservation(cost.peakBytes, timeout), cost, producer);
+        return produceReply(
+                RpcMethod.Purpose.QUERY, largeBatches.startReservation(cost.peakBytes, timeout), cost, producer);
     }
 
     private <R> CompletableFuture<R> produceReply(
-            RpcMethod.Purpose purpose, CompletableFuture<MemoryBudget.Reservation> grant, Cost cost, Supplier<CompletableFuture<R>> producer) {
-        return grant
-                .thenCompose(reservation -> startWithReservation(
-                        reservation,
-                        cost.replyBytes > MAX_SMALL_MESSAGE_BYTES
-                                ? rpc.watchSendQueues(purpose.trafficClass)
-                                : CompletableFuture.completedFuture(null),
-                        producer));
+            RpcMethod.Purpose purpose,
+            CompletableFuture<MemoryBudget.Reservation> grant,
+            Cost cost,
+            Supplier<CompletableFuture<R>> producer) {
+        return grant.thenCompose(reservation -> startWithReservation(
+                reservation,
+                cost.replyBytes > MAX_SMALL_MESSAGE_BYTES
+                        ? rpc.watchSendQueues(purpose.trafficClass)
+                        : CompletableFuture.completedFuture(null),
+                producer));
     }
 
     private MemoryPool selectPool(RpcMethod.Purpose purpose, Cost cost) {

@@ -46,7 +46,8 @@ public final class ReservationQueue {
     /** Loops over the requests that need not wait, because recursion could overflow the stack. */
     private void serveRequests() {
         for (Request request = takeRequest(); request != null; request = takeRequest()) {
-            CompletableFuture<?> end = budget.startReservation(pool, request.byteCount, request.timeout).whenComplete(request::complete);
+            CompletableFuture<?> end = budget.startReservation(pool, request.byteCount, request.timeout)
+                    .whenComplete(request::complete);
             if (!end.isDone()) {
                 end.whenComplete((_, _) -> serveRequests());
                 return;

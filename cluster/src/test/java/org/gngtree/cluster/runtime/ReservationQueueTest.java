@@ -30,7 +30,8 @@ class ReservationQueueTest {
         List<CompletableFuture<MemoryBudget.Reservation>> queued = startReservations(4, LONG_TIMEOUT);
         CompletableFuture<MemoryBudget.Reservation> other = budget.startReservation(POOL, limitBytes, LONG_TIMEOUT);
 
-        for (CompletableFuture<MemoryBudget.Reservation> next : List.of(queued.get(0), queued.get(1), other, queued.get(2), queued.get(3))) {
+        for (CompletableFuture<MemoryBudget.Reservation> next :
+                List.of(queued.get(0), queued.get(1), other, queued.get(2), queued.get(3))) {
             assertThat(next).isCompleted();
             next.join().close();
         }
@@ -49,6 +50,8 @@ class ReservationQueueTest {
     }
 
     private List<CompletableFuture<MemoryBudget.Reservation>> startReservations(int count, Duration timeout) {
-        return Stream.generate(() -> queue.startReservation(limitBytes, timeout)).limit(count).toList();
+        return Stream.generate(() -> queue.startReservation(limitBytes, timeout))
+                .limit(count)
+                .toList();
     }
 }

@@ -105,6 +105,29 @@ final class ScalarScanKernels implements ScanKernels {
         return survivors;
     }
 
+    @Override
+    public long scanColumns(
+            byte[] columns,
+            int firstOffset,
+            int blockSize,
+            MemorySegment buffer,
+            byte[] tables,
+            int shift,
+            long slices) {
+        long survivors = 0;
+        byte[] codes = new byte[CodeSegment.FULL_BLOCK_SIZE];
+        byte[] sums = new byte[BLOCK_ROW_COUNT];
+        for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
+            int block = Long.numberOfTrailingZeros(remaining);
+            long firstRow = (long) block * BLOCK_ROW_COUNT;
+            System.arraycopy(columns, firstOffset + block * blockSize, codes, 0, codes.length);
+            MemorySegment.copy(buffer, ValueLayout.JAVA_BYTE, firstRow, sums, 0, sums.length);
+            survivors |= addEntries(codes, tables, 0, shift, sums) ? 1L << block : 0;
+            MemorySegment.copy(sums, 0, buffer, ValueLayout.JAVA_BYTE, firstRow, sums.length);
+        }
+        return survivors;
+    }
+
     /** Scans one block, and returns whether a sum is still below {@link #MAX_SUM}. */
     private static boolean addEntries(byte[] codes, byte[] tables, int bias, int shift, byte[] sums) {
         boolean hasSurvivor = false;

@@ -44,6 +44,19 @@ interface ScanKernels {
      */
     long scanStage(MemorySegment buffer, int stage, byte[] tables, int bias, int shift, long slices);
 
+    /**
+     * Like {@link #scanStage} for a stage after the first, but reads the codes from {@code columns}, where the tile begins at {@code
+     * firstOffset} and each block has {@code blockSize} bytes.
+     */
+    long scanColumns(
+            byte[] columns,
+            int firstOffset,
+            int blockSize,
+            MemorySegment buffer,
+            byte[] tables,
+            int shift,
+            long slices);
+
     /** Returns the mask of the sums that are at most {@code threshold}, in one vector from {@code offset}. */
     long selectSums(MemorySegment buffer, int offset, int threshold);
 

@@ -19,8 +19,8 @@ public final class SegmentScanner {
     /** Limits the probes of one pass, so that their tables stay in the L2 and L3 caches. */
     private static final int MAX_TABLE_BYTES = 2 << 20;
 
-    /** More probes together need most blocks anyway. */
-    private static final int MAX_NIBBLE_PROBE_COUNT = 3;
+    /** More probes together need most blocks anyway, so they skip the nibbles and scan a copy of every stage. */
+    private static final int MAX_UNSHARED_PROBE_COUNT = 3;
 
     private SegmentScanner() {}
 
@@ -60,6 +60,8 @@ public final class SegmentScanner {
                 kernels.selectBoxes(segment, 0, filter);
                 kernels.selectCentres(segment, 0, filter);
                 kernels.coarsenTables(filter.getFirstTables(), filter.getNibbleTables());
+                kernels.scanStage(tile.buffer, call % 2, filter.getFirstTables(), 0, call % 2, 1);
+                kernels.scanColumns(planes.coarse(), 0, 0, tile.buffer, filter.getFirstTables(), 1, 0b11);
                 kernels.selectSums(tile.buffer, 0, 1);
                 kernels.scanNibbles(planes.coarse(), 0, 0b11, filter.getNibbleTables(), 0);
                 kernels.measurePositions(segment.grid, filter.lower, filter.lower);
@@ -68,9 +70,11 @@ public final class SegmentScanner {
     }
 
     private static void scanTiles(TileReader tile, ProbeScan[] scans) {
+        boolean isShared = scans.length > MAX_UNSHARED_PROBE_COUNT;
+        tile.setShared(isShared);
         long tiles = 0;
         for (ProbeScan scan : scans) {
-            tiles |= scan.filterBlocks(scans.length <= MAX_NIBBLE_PROBE_COUNT);
+            tiles |= scan.filterBlocks(!isShared);
         }
         for (; tiles != 0; tiles &= tiles - 1) {
             tile.selectTile(Long.numberOfTrailingZeros(tiles));

@@ -332,6 +332,40 @@ final class SimdScanKernels implements ScanKernels {
     }
 
     @Override
+    public long scanColumns(
+            byte[] columns,
+            int firstOffset,
+            int blockSize,
+            MemorySegment buffer,
+            byte[] tables,
+            int shift,
+            long slices) {
+        ByteVector shiftMask = ByteVector.broadcast(BYTES, (byte) (MAX_SUM >> shift));
+        long survivors = 0;
+        for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
+            int slice = Long.numberOfTrailingZeros(remaining);
+            int row = slice * BYTE_COUNT;
+            int offset = firstOffset + (row >>> 6) * blockSize + (row & (BLOCK_ROW_COUNT - 1));
+            ByteVector sum = ByteVector.zero(BYTES);
+            for (int axis = 0; axis < CodeSegment.STAGE_AXIS_COUNT; axis++) {
+                sum = sum.lanewise(
+                        SUADD,
+                        ByteVector.fromArray(BYTES, columns, offset + axis * BLOCK_ROW_COUNT)
+                                .selectFrom(ByteVector.fromArray(BYTES, tables, axis * BYTE_COUNT)));
+            }
+            sum = sum.reinterpretAsInts()
+                    .lanewise(LSHR, shift)
+                    .reinterpretAsBytes()
+                    .and(shiftMask)
+                    .lanewise(SUADD, ByteVector.fromMemorySegment(BYTES, buffer, row, ORDER));
+            sum.intoMemorySegment(buffer, row, ORDER);
+            long rows = sum.compare(NE, (byte) MAX_SUM).toLong();
+            survivors |= (rows | -rows) >>> (Long.SIZE - 1) << slice;
+        }
+        return survivors;
+    }
+
+    @Override
     public long selectSums(MemorySegment buffer, int offset, int threshold) {
         return ByteVector.fromMemorySegment(BYTES, buffer, offset, ORDER)
                 .compare(ULE, (byte) threshold)

@@ -164,8 +164,7 @@ final class TableFilter {
             if (rank == filledStageCount) {
                 fillTables(stage, shift);
             }
-            tile.loadStage(stage, survivors);
-            survivors = KERNELS.scanStage(tile.buffer, stage, tables[stage], 0, shift, survivors);
+            survivors = tile.scanLaterStage(stage, tables[stage], shift, survivors);
         }
         return survivors;
     }

@@ -48,6 +48,7 @@ final class TileReader implements AutoCloseable {
     private float[] positions = {};
     private float[] decodedBlock = {};
     private int firstBlock;
+    private boolean isShared;
 
     private TileReader() {}
 
@@ -101,6 +102,11 @@ final class TileReader implements AutoCloseable {
         return Objects.requireNonNull(segment);
     }
 
+    /** Declares whether enough probes scan the segment to repay copying its later stages. */
+    void setShared(boolean newIsShared) {
+        isShared = newIsShared;
+    }
+
     void selectTile(int tile) {
         firstBlock = tile * TILE_BLOCK_COUNT;
         Arrays.fill(loadedSlices, 0);
@@ -108,6 +114,19 @@ final class TileReader implements AutoCloseable {
 
     int getFirstRow() {
         return firstBlock * BLOCK_ROW_COUNT;
+    }
+
+    /** Applies {@link ScanKernels#scanStage} to a stage after the first. */
+    long scanLaterStage(int stage, byte[] tables, int shift, long slices) {
+        if (!isShared
+                && !CodeSegment.isPacked(stage)
+                && getSegment().getColumnStore() instanceof ColumnStore.OnHeap heap) {
+            int blockSize = getSegment().getBlockSize(stage);
+            return ScanKernels.SELECTED.scanColumns(
+                    heap.columns()[stage], firstBlock * blockSize, blockSize, buffer, tables, shift, slices);
+        }
+        loadStage(stage, slices);
+        return ScanKernels.SELECTED.scanStage(buffer, stage, tables, 0, shift, slices);
     }
 
     /** Makes one stage of {@code slices} valid in {@link #buffer}. */

@@ -144,7 +144,9 @@ public final class SplitPlanes {
             double planeOffset = computeOffset(child, siblings[0]);
             double separation = getSeparation(child, siblings[0]);
             double squaredOffset = planeOffset * Math.abs(planeOffset) * (1 - MARGIN);
-            return squaredOffset > limit * separation && separation > 0 ? squaredOffset / separation : computeLowerBound(child);
+            return squaredOffset > limit * separation && separation > 0
+                    ? squaredOffset / separation
+                    : computeLowerBound(child);
         }
 
         /** Returns a half-space that contains the rows of {@code child}. */

@@ -69,7 +69,8 @@ final class RouteCursor {
             if (bounds == null && planes != null) {
                 bounds = planes.new ChildBounds(shape.getCentre(), halfspace);
             }
-            double planeBound = bounds == null ? 0 : bounds.computeLowerBound(child.childIndex(), shape.getSquaredExtent(limit));
+            double planeBound =
+                    bounds == null ? 0 : bounds.computeLowerBound(child.childIndex(), shape.getSquaredExtent(limit));
             if (planeBound <= shape.getSquaredExtent(limit)) {
                 // The extent of a box never shrinks, so a half-space that stays far within it is of no use.
                 boolean isBall = shape instanceof QueryShape.Ball;
