@@ -2,6 +2,7 @@ package org.gngtree.core.shuffle;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.tree.AssignedRows;
@@ -77,6 +78,17 @@ public final class SortedRun {
         private Index(int[] firstRanks, int[] lastRanks) {
             this.firstRanks = firstRanks;
             this.lastRanks = lastRanks;
+        }
+
+        /** Returns the index of the segments of {@code parts}, whose ranks must ascend from one to the next. */
+        public static Index concatenate(List<Index> parts) {
+            return new Index(
+                    parts.stream()
+                            .flatMapToInt(part -> Arrays.stream(part.firstRanks))
+                            .toArray(),
+                    parts.stream()
+                            .flatMapToInt(part -> Arrays.stream(part.lastRanks))
+                            .toArray());
         }
 
         /** Returns the ascending segments that together hold all rows of {@code ascendingRanks}, and possibly a few others. */

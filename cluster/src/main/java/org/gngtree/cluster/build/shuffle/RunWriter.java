@@ -92,10 +92,9 @@ final class RunWriter implements AutoCloseable {
             statistics.add(sorter.finishPartition().toBytes());
         }
         long readNanos = node.scheduler().getNanoTime() - startNanoTime;
-        int maxSegmentRowCount =
-                Math.clamp(node.settings().transferBytes() / estimateBytes(1), 1, MAX_SEGMENT_ROW_COUNT);
-        SortedRun rows =
-                node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> sorter.sortRows(maxSegmentRowCount));
+
+        SortedRun rows = node.scheduler()
+                .runWork(Scheduler.WorkClass.BACKGROUND, () -> sorter.sortRows(getMaxSegmentRowCount()));
         long byteCount = estimateBytes(buffer.getRowCount())
                 + statistics.stream().mapToLong(bytes -> bytes.length).sum();
         boolean isClustered = partitions.stream().anyMatch(workspace.getSources(job)::isClustered);
@@ -106,6 +105,19 @@ final class RunWriter implements AutoCloseable {
                 rows,
                 statistics);
         return new StoredRun(node.scheduler().getRandomLong(), members, rows.getIndex(), segments, readNanos);
+    }
+
+    int getMaxSegmentRowCount() {
+        return Math.clamp(node.settings().transferBytes() / estimateBytes(1), 1, MAX_SEGMENT_ROW_COUNT);
+    }
+
+    /** Takes over {@code file}, and deletes the files of {@code replacedRuns}. */
+    void replaceFiles(List<StoredRun> replacedRuns, SegmentFile file) {
+        addFile(file);
+        replacedRuns.stream()
+                .map(run -> run.segments().owner())
+                .filter(this::removeFile)
+                .forEach(RunWriter::deleteFile);
     }
 
     private SegmentFile.Index storeSegments(ScratchSpace space, SortedRun rows, List<byte[]> statistics) {
@@ -145,6 +157,14 @@ final class RunWriter implements AutoCloseable {
         files.add(file);
     }
 
+    private synchronized boolean removeFile(SegmentFile file) {
+        return files.remove(file);
+    }
+
+    private static void deleteFile(SegmentFile file) {
+        Tasks.tryAction("Deleting a scratch file", file::close);
+    }
+
     private long estimateBytes(long rowCount) {
         return workspace.getInput().estimateShuffleBytes(rowCount);
     }
@@ -158,6 +178,6 @@ final class RunWriter implements AutoCloseable {
             closedFiles = List.copyOf(files);
             files.clear();
         }
-        closedFiles.forEach(file -> Tasks.tryAction("Deleting a scratch file", file::close));
+        closedFiles.forEach(RunWriter::deleteFile);
     }
 }

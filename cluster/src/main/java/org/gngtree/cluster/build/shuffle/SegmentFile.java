@@ -2,9 +2,11 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -72,6 +74,10 @@ final class SegmentFile implements AutoCloseable {
         }
     }
 
+    boolean isOnDisk() {
+        return space instanceof ScratchSpace.OnDisk;
+    }
+
     @Override
     public void close() {
         space.close();
@@ -85,6 +91,26 @@ final class SegmentFile implements AutoCloseable {
 
     /** The segments of one append, which starts at {@code position}. It takes eight bytes per segment. */
     record Index(SegmentFile owner, long position, int[] offsets, int[] checksums) {
+        /** Returns one index for consecutive appends to one file. */
+        static Index concatenate(List<Index> parts) {
+            Index first = parts.getFirst();
+            IntStream ends = parts.stream()
+                    .flatMapToInt(part -> Arrays.stream(part.offsets)
+                            .skip(1)
+                            .map(offset -> Math.toIntExact(part.position - first.position + offset)));
+            return new Index(
+                    first.owner,
+                    first.position,
+                    IntStream.concat(IntStream.of(0), ends).toArray(),
+                    parts.stream()
+                            .flatMapToInt(part -> Arrays.stream(part.checksums))
+                            .toArray());
+        }
+
+        int getByteCount() {
+            return offsets[offsets.length - 1];
+        }
+
         Location getLocation(int segmentIndex) {
             return new Location(
                     owner,

@@ -77,6 +77,14 @@ final class SortTask implements PartitionTask<Integer, RowAssignment> {
         };
     }
 
+    /** Few rows leave a row file, and they go to few shards. */
+    @Override
+    public void finishPass(Workspace workspace, BuildJob job, Integer levelCount, List<Integer> partitions) {
+        if (!workspace.getSources(job).hasRowFiles()) {
+            stores.getStore(workspace, job, levelCount).startMerges(partitions);
+        }
+    }
+
     private RowAssignment summarizeBatch(
             RunStore store, SourcePlan sources, List<Integer> batch, List<StoredRun> runs) {
         NodeStatistics clustered = NodeStatistics.EMPTY;

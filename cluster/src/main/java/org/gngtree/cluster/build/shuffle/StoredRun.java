@@ -34,6 +34,10 @@ record StoredRun(
         return Objects.requireNonNull(members.get(partitionIndex));
     }
 
+    SegmentFile.Location locateStatistics(int partitionIndex) {
+        return segments.getLocation(getMember(partitionIndex).statisticsSegment());
+    }
+
     /** Returns the segments that hold the copied rows of the subtrees with {@code ascendingRanks}. */
     List<SegmentFile.Location> locateRows(int[] ascendingRanks) {
         return Arrays.stream(sortedRows.findSegments(ascendingRanks))

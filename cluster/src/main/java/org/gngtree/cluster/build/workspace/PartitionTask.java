@@ -28,4 +28,7 @@ public interface PartitionTask<A, R> {
     Function<List<Integer>, R> prepareTask(Workspace workspace, BuildJob job, A arguments);
 
     R mergeResults(R first, R second);
+
+    /** Is called once this worker has computed all of its {@code partitions}. */
+    default void finishPass(Workspace workspace, BuildJob job, A arguments, List<Integer> partitions) {}
 }

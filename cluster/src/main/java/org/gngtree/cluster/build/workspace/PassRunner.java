@@ -77,6 +77,7 @@ final class PassRunner<A, R> {
         getResults(workspace)
                 .removeKeys(
                         key -> key.passName.equals(getPassName(arguments)) && collected.containsAll(key.partitions));
+        task.finishPass(workspace, job, task.getArgumentCodec().decoder().apply(arguments), partitions);
         return total.getResult();
     }
 
