@@ -13,17 +13,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cluster.build.publish.CodebookFile;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Inheritance;
+import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.core.codes.Codebook;
 import org.gngtree.core.gng.TrainingVariant;
@@ -148,6 +152,31 @@ class IndexPatchTest {
         });
     }
 
+    @Test
+    void buildReadsItsCodebooksFromTheLastIntactReplica() {
+        runWithVersion(() -> {
+            damageNextCodebookFiles(2);
+
+            buildNight();
+
+            checkVersion();
+        });
+    }
+
+    @Test
+    void buildWhoseCodebookFilesAreLostFailsAndTheNextOneCommits() {
+        runWithVersion(() -> {
+            damageNextCodebookFiles(3);
+
+            BuildStatus build = scripted.builds.awaitBuild(submitBuild(ExecutionPlan.Codebooks.KEEP));
+
+            assertThat(build.state()).isEqualTo(BuildState.FAILED);
+            assertThat(build.error()).contains("submit the build again");
+            buildNight();
+            checkVersion();
+        });
+    }
+
     /** The version that trained the codebooks has been deleted by then. */
     @ParameterizedTest
     @EnumSource(names = {"INDEX", "MANIFEST", "CODEBOOKS"})
@@ -267,10 +296,35 @@ class IndexPatchTest {
         buildVersion(ExecutionPlan.Codebooks.KEEP);
     }
 
-    private void buildVersion(ExecutionPlan.Codebooks codebooks) {
-        long buildId = scripted.builds.submitBuild(
+    private long submitBuild(ExecutionPlan.Codebooks codebooks) {
+        return scripted.builds.submitBuild(
                 scripted.dataset, new BuildRequest(1L, null, 512, new ExecutionPlan(null, null, codebooks)));
-        assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+    }
+
+    private void buildVersion(ExecutionPlan.Codebooks codebooks) {
+        assertThat(scripted.builds.awaitBuild(submitBuild(codebooks)).state()).isEqualTo(BuildState.COMMITTED);
+    }
+
+    /** Damages the first {@code replicaCount} replicas of each codebook file of the next build, before its shards start. */
+    private void damageNextCodebookFiles(int replicaCount) {
+        AtomicBoolean isPending = new AtomicBoolean(true);
+        cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+                if (committed && command instanceof ShardLayout.SaveShardLayout save && isPending.getAndSet(false)) {
+                    assertThat(save.codebooks()).isNotEmpty();
+                    save.codebooks()
+                            .forEach(blob -> blob.replicas()
+                                    .subList(0, replicaCount)
+                                    .forEach(worker -> cluster.getNode(worker)
+                                            .getMachine()
+                                            .getDisk()
+                                            .getFiles()
+                                            .get(blob.name())
+                                            .invertByte(9)));
+                }
+            }
+        });
     }
 
     /** Storage converges once every listed file has three intact replicas, and all others are deleted. */

@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
@@ -80,7 +82,8 @@ public final class PreviousShards {
                 .filter(name -> health.isLost(health.getCatalog().requireBlob(name)))
                 .findFirst()
                 .ifPresent(name -> {
-                    throw new IllegalStateException("all replicas of " + name + " are lost; submit the build again");
+                    throw new ApiException(
+                            ErrorCode.INTERNAL, "all replicas of " + name + " are lost; submit the build again");
                 });
     }
 
