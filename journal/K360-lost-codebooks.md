@@ -5,7 +5,7 @@
 **Symptom.** All replicas of an index file and all replicas of its version's codebook file are destroyed before either is repaired. If the shard had kept a
 codebook, its rebuilt file differs from the catalog's checksum and is discarded. Queries that need the shard get 503 until the next build commits. No row is lost.
 
-A running build fails if one of its codebook files loses all replicas. It can be submitted again.
+A running build fails if one of its codebook files loses all replicas, and the previous version has lost an index file or been retired. It can be submitted again.
 
 **Cause.** A kept codebook was trained on a sample of an earlier version's shard, which no longer exists.
 

@@ -39,4 +39,5 @@ One file per shard would have doubled the catalog's blobs of a version. One file
 rows, and each entry's read verifies the whole file.
 
 **Cost.** A running build now needs one replica of each file. Before, its leader had them in memory. The files use the copysets of the input, whose loss
-stops a build anyway.
+stops a build anyway. If all three copies are damaged, the leader has the file collected again. My first version failed the build instead, which the
+simulation rejected.

@@ -19,7 +19,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
-import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cluster.build.publish.CodebookFile;
@@ -46,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nightly builds whose replicas assemble their index files from the previous version's. The file monitor compares all copies of each file. */
@@ -152,27 +152,14 @@ class IndexPatchTest {
         });
     }
 
-    @Test
-    void buildReadsItsCodebooksFromTheLastIntactReplica() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void buildSurvivesDamagedReplicasOfItsCodebookFiles(int replicaCount) {
         runWithVersion(() -> {
-            damageNextCodebookFiles(2);
+            damageNextCodebookFiles(replicaCount);
 
             buildNight();
 
-            checkVersion();
-        });
-    }
-
-    @Test
-    void buildWhoseCodebookFilesAreLostFailsAndTheNextOneCommits() {
-        runWithVersion(() -> {
-            damageNextCodebookFiles(3);
-
-            BuildStatus build = scripted.builds.awaitBuild(submitBuild(ExecutionPlan.Codebooks.KEEP));
-
-            assertThat(build.state()).isEqualTo(BuildState.FAILED);
-            assertThat(build.error()).contains("submit the build again");
-            buildNight();
             checkVersion();
         });
     }

@@ -110,7 +110,7 @@ final class BuildRun {
                     tree,
                     ancestry -> ShardPlanner.createLayout(node, workspace.getInput(), tree, assignment, ancestry));
         }
-        previousShards.checkCodebookFiles();
+        previousShards.restoreLostFiles();
         return ShardLayout.decodePlan(leadership.getCatalog(), buildId, tree);
     }
 

@@ -14,9 +14,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.source.SourceFiles;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Inheritance;
@@ -82,26 +85,59 @@ public final class CodebookStore {
                                 .get(entry.index));
     }
 
-    /** Starts to store the files that build {@code buildId} inherits from {@code version}, each on a worker that holds some of its shards. */
+    /** Starts to store the files that build {@code buildId} inherits from {@code version}. */
     List<CompletableFuture<StoredFile>> startFiles(Catalog catalog, Version version, long buildId) {
+        List<String> targets = node.peers().listTargetWorkers();
+        return IntStream.range(0, Math.ceilDiv(version.shardCount(), Inheritance.SHARDS_PER_FILE))
+                .mapToObj(fileIndex ->
+                        node.tasks().forkTask(() -> requestFile(catalog, version, buildId, fileIndex, targets)))
+                .toList();
+    }
+
+    /** Stores the {@code lost} file of a running build again, with the same bytes. Throws if the version that it came from is gone. */
+    void restoreFile(Leadership leadership, Inheritance inheritance, Blob lost) {
+        Catalog catalog = leadership.getCatalog();
+        Build previous = catalog.builds().get(inheritance.version().id());
+        Version version = previous == null ? null : previous.version();
+        Blob restored = version == null
+                        || !catalog.blobs().containsKey(inheritance.version().getIndexName(0))
+                ? null
+                : requestFile(
+                                catalog,
+                                version,
+                                BlobNames.getOwnerId(lost.name()),
+                                BlobNames.getIndex(lost.name()),
+                                node.peers().listTargetWorkers())
+                        .blob;
+        if (restored == null || !restored.name().equals(lost.name())) {
+            throw new ApiException(
+                    ErrorCode.INTERNAL, "all replicas of " + lost.name() + " are lost; submit the build again");
+        }
+        List<Blob> blobs = inheritance.fileNames().values().stream()
+                .map(name -> name.equals(lost.name()) ? restored : catalog.requireBlob(name))
+                .toList();
+        leadership.commitCommand(new Inheritance.ReplaceCodebooks(lost.name(), inheritance, blobs));
+    }
+
+    /** Asks one of {@code targets} that holds some of the file's shards, if possible. */
+    private StoredFile requestFile(
+            Catalog catalog, Version version, long buildId, int fileIndex, List<String> targets) {
         BuildKey key = catalog.getBuildKey(version.buildId());
-        List<Blob> indexes = IntStream.range(0, version.shardCount())
+        int firstShard = fileIndex * Inheritance.SHARDS_PER_FILE;
+        List<Blob> indexes = IntStream.range(
+                        firstShard, Math.min(version.shardCount(), firstShard + Inheritance.SHARDS_PER_FILE))
                 .mapToObj(shard -> catalog.requireBlob(key.getIndexName(shard)))
                 .toList();
-        List<String> targets = node.peers().listTargetWorkers();
-        Set<String> targetSet = Set.copyOf(targets);
-        List<CompletableFuture<StoredFile>> results = new ArrayList<>();
-        for (int start = 0; start < indexes.size(); start += Inheritance.SHARDS_PER_FILE) {
-            List<Blob> group = indexes.subList(start, Math.min(indexes.size(), start + Inheritance.SHARDS_PER_FILE));
-            List<String> workers = Stream.concat(
-                            group.get(group.size() / 2).replicas().stream().filter(targetSet::contains),
-                            targets.stream().limit(1))
-                    .distinct()
-                    .toList();
-            StoreRequest request = new StoreRequest(buildId, catalog.revision(), results.size(), group);
-            results.add(node.tasks().forkTask(() -> callAny(workers, HedgePolicy.LARGE_QUERY, STORE, request)));
-        }
-        return results;
+        List<String> workers = Stream.concat(
+                        indexes.get(indexes.size() / 2).replicas().stream().filter(targets::contains),
+                        targets.stream().limit(1))
+                .distinct()
+                .toList();
+        return callAny(
+                workers,
+                HedgePolicy.LARGE_QUERY,
+                STORE,
+                new StoreRequest(buildId, catalog.revision(), fileIndex, indexes));
     }
 
     /** Returns the codebooks of {@code entry}, from any intact replica of its file. */

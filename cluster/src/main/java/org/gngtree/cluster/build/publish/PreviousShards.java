@@ -6,8 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
@@ -74,17 +72,14 @@ public final class PreviousShards {
         leadership.commitCommand(new ShardLayout.SaveShardLayout(buildId, layout, files));
     }
 
-    /** Throws if a codebook file is lost, without which some shards cannot be built. */
-    public void checkCodebookFiles() {
+    /** Restores the codebook files that have lost all replicas, without which some shards cannot be built. */
+    public void restoreLostFiles() {
         ReplicaHealth health = new ReplicaHealth(leadership);
-        findInheritance(health.getCatalog()).stream()
-                .flatMap(inheritance -> inheritance.fileNames().values().stream())
-                .filter(name -> health.isLost(health.getCatalog().requireBlob(name)))
-                .findFirst()
-                .ifPresent(name -> {
-                    throw new ApiException(
-                            ErrorCode.INTERNAL, "all replicas of " + name + " are lost; submit the build again");
-                });
+        findInheritance(health.getCatalog())
+                .ifPresent(inheritance -> inheritance.fileNames().values().stream()
+                        .map(health.getCatalog()::requireBlob)
+                        .filter(health::isLost)
+                        .forEach(lost -> store.restoreFile(leadership, inheritance, lost)));
     }
 
     public @Nullable ParentShard findParent(int shardIndex) {
