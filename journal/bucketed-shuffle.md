@@ -47,8 +47,42 @@ The disk stalls for 4 to 14 s in most builds, always in `shards`.
 A trace showed only half of the cores busy, so I guessed that more shards in flight would help. They did not, and moved twice the rows, presumably because the dispatcher limited a
 lagging worker to two and the others then stole its shards. In a CPU profile of a smaller night, writing the three files took 38% of the samples, the pass 12%, the subtrees 8% and the pull under 5%.
 
-## What is still quadratic
+## Merging runs
 
-A builder reads one range per run and shard. In a **first** build that is 28 KB at 2B rows and 6 KB at 10B (calculated, 400 workers). A night is not affected,
-because few rows are copied, and they go to few shards. Merging a worker's runs, or pulling eight shards at once into local scratch files, would restore large
-reads for one more write and read of every row. Neither is built.
+A builder reads one range per run and shard. In a **first** build that is 28 KB at 2B rows and 6 KB at 10B (calculated, 400 workers), or 40 reads per 1,000 rows. A run
+then also has fewer than 8 rows per subtree, so its segments span subtrees and a builder drops about a quarter of what it receives. A night is not affected, because few rows are
+copied, and they go to few shards.
+
+When its pass ends, a worker therefore merges the runs whose ranges are below 16 KiB, up to 1.5 GiB at a time. It sorts one range of subtrees after the other, so it
+reads about twice the square of its run count in pieces. The result is an ordinary run, for which pulls wait as for a sort.
+
+| Measured on one busy core, with small subtree limits on 5M to 6M rows | Processor time |
+|---|--:|
+| A small direct read with its checksum, from the disk threads with and without merging | 36 µs |
+| Merging eight runs, per row | about 550 ns |
+
+The two are equal at 15 reads per 1,000 rows, which gives the threshold. At 10B rows the merge saves about 0.8 µs per row and the surplus bytes, and a disk of 3,000 operations
+per second two minutes (all calculated). **No run at that size was made.** My attempt to imitate it with tiny runs failed: three workers then have 160 runs each, the
+merge's own reads are as many as those that it saves, and that worker took 15% more processor time. A merge therefore needs eight shards per run; a worker at 10B rows has a thousand.
+
+| Rejected | Reason |
+|---|---|
+| Pulling several shards at once into local scratch files | It also saves calls, but the rule of exactly once would have to hold across tasks |
+| Interleaving the encoded segments without decoding them | The segments would still span subtrees |
+| Larger runs | The heap allows twice the size at most |
+
+Each builder still calls each worker once per shard.
+
+## One pipeline
+
+Local and cluster builds share `UpperTreeDriver`, `RowSegments`, `ShardRows` and `ShardFileWriter`. A shard's rows lie in one block, as they did in local builds, and a worker now
+passes it to its next shard. That removed the zeroing of new blocks, 45 of about 4,200 ns per row. I expected young collections to shrink as well, but they copy the loaded
+indexes, and `-XX:MaxTenuringThreshold` of 0 or 1 only moved that time to the marking.
+
+A local build keeps its own spill, one file per shard. It knows its shards before it spills, whereas runs from each of 32 threads would be 32 times smaller than its batches.
+
+## Attributes
+
+The pass restored every row's attributes from the old index, for their checksum and for the few rows that it copies. It now takes the checksum from the manifest, subtracts that of the dead rows, and
+restores only the copied rows. The index writer no longer copies payloads with its leaves. In a profile of a night with four attributes, these steps were 206 and 35 of
+5,490 ns per row, and all work on attributes about 790, with their 25 network bytes. That gives 1.17x before and 1.11x after (calculated from that profile; not timed again).

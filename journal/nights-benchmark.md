@@ -28,3 +28,45 @@ No query failed, and all compared answers equalled the scan. First builds have n
 
 Nearly all of the nights' spread is in the `shards` phase, 6.3 to 18.4 s. Most slow nights also sent up to a fifth more bytes, which fits duplicated tasks, but one of
 23.0 s did not. One run therefore proves nothing below a factor of two.
+
+## Release 0.5.0 against 0.4.0
+
+Measured with the defaults on an otherwise idle 32-core machine: three alternating runs with one night each under the standard load. No query failed, and all compared answers equalled
+the scan. `manifold` is commit `de323b0e`, and `skewed` is `b66796e5`.
+
+| Rows | Build | Release | Seconds | p99 ms | Network B/row | Read B/row | Written B/row |
+|---|---|---|---|---|---|---|---|
+| `manifold` | Night | 0.5.0 | **7.3, 7.6, 7.5** | 97-189 | 37 | 260-266 | 511 |
+| | | 0.4.0 | 25.5, 21.6, 22.6 | 105-212 | 353-374 | 2,727-3,488 | 818-850 |
+| | First | 0.5.0 | 20.1, 10.6, 10.1 | | 302 | 333-387 | 553-554 |
+| | | 0.4.0 | 23.4, 21.3, 18.5 | | 313-372 | 1,764-1,894 | 737-835 |
+| `skewed` | Night | 0.5.0 | **9.2, 7.2, 6.5** | 67-84 | 54 | 252-258 | 510-512 |
+| | | 0.4.0 | 16.7, 15.9, 17.5 | 76-107 | 315-343 | 2,734-3,409 | 757-803 |
+| | First | 0.5.0 | 9.1, 18.9, 16.8 | | 300-331 | 341-357 | 554-600 |
+| | | 0.4.0 | 30.2, 24.5, 24.1 | | 301-355 | 1,744-1,903 | 719-818 |
+
+A night is 3.0 times as fast on `manifold`, and 2.3 times on `skewed`. The worst runs give 3.4 and **1.9, which misses the target of 2.** The slow first builds had disk stalls in `shards`.
+The 40% cluster of `skewed` costs nothing: its median night is 0.96 times that of `manifold`, though in another series of runs.
+
+On `manifold`, `scan` took 0.3-0.4 s, `partition` 1.2-1.4, `shards` 5.4-5.7 and `commit` 0.1. The median latency during the night **rose** from 20-22 to 27-30 ms, and no burst of
+queries fell into the shorter nights, which flatters their p99. All processes together took about 10,100 ns per row against 11,600-13,000, and on `skewed` 7,600-9,000 against 8,600-10,900.
+Of the 54 network bytes of `skewed`, 47 are replication.
+
+## Where a one-core worker's time goes
+
+Nanoseconds per row in a third night without queries, from async-profiler: three one-core workers with TLS and 2M `manifold` rows each, on a busy Xeon at 2.8 GHz.
+
+| Step | ns/row |
+|---|--:|
+| Encoding codes: sorting a leaf, rotating, quantizing | 520 |
+| Writing row and cell files, of which 350 is the page cache | 670 |
+| The rest of the index writer, and training codebooks | 300 |
+| `SubtreeBuilder` | 600 |
+| Patches: one encoded, two assembled | 570 |
+| The pass, and the second read by the pull | 510 |
+| Collection, compilation, zeroing | 410 |
+| Messages, loading, training and the rest | 650 |
+| **All** | **4,230** |
+
+No method has over 4% apart from the page cache, so the 1,000 ns that the design hoped for are out of reach of local changes: the row is read twice, descends every level, is rotated, and is written
+three times. A first night adds about 1,000 ns of compilation at this size.

@@ -73,6 +73,18 @@ the time of the preceding build. Seconds in three alternating runs, measured:
 
 This disk stalls for up to 9 s about once per 15 GB written, which exceeds the differences.
 
+The same on tmpfs, with 12M rows and the kill after a fifth of the time, at `ea55df69`. The first two runs had contention on the host. The stalls were the cause: a loss
+adds 0.4 to 0.5 s for one worker and 0.9 to 1.4 s for a zone, and each build is faster than that of 0.4.0 in the same round.
+
+| Build | 0.4.0 | From row files |
+|---|--:|--:|
+| First | 10.1, 8.1, 6.0 | 6.6, 6.7, 5.9 |
+| No fault | 7.1, 4.3, 3.4 | 3.1, 2.9, 2.6 |
+| One worker (5%) killed | 9.0, 4.3, 3.5 | 3.6, 3.3, 3.1 |
+| One zone killed | 5.2, 4.4, 4.3 | 4.5, 4.1, 3.5 |
+
+In 0.4.0, a lost worker added 1.9, 0 and 0.1 s. The *added* time is thus larger now in two of three runs, because every worker scans its chunks.
+
 With one of six disks at 5 MB/s, a rebuild of 3M rows took 10 s, and 8 s with that worker dead (measured once, on a busy machine). In the simulation
 that took up to three minutes if the slow worker happened to train the root. Duplicating a task without siblings fixed that.
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** First builds whose runs have as few rows per shard as those of ten billion rows. The scenario compares the digest with a local build's. */
 class MergedRunsTest {
-    private static final int ROW_COUNT = 9000;
+    private static final int ROW_COUNT = 18_000;
 
     private final ScriptedCluster scripted = new ScriptedCluster(NodeFactory.PRODUCTION, createShape());
     private final SimulatedCluster cluster = scripted.cluster;
@@ -48,7 +48,7 @@ class MergedRunsTest {
             SimulatedNode worker = cluster.getNode("worker-0");
             cluster.getNetwork().delayCalls(_ -> true, "build.shard", Duration.ofSeconds(2));
             scripted.client.startTask(
-                    () -> scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, 100, 32, null)));
+                    () -> scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, 200, 32, null)));
             pollUntil(() -> listScratchFiles(worker).size() >= 4);
             long buildId = cluster.getCommittedCatalog()
                     .findActiveBuild()
@@ -96,7 +96,7 @@ class MergedRunsTest {
     private static ClusterShape createShape() {
         ClusterSettings settings = new ClusterSettings(
                 List.of("coordinator-0"),
-                4,
+                9,
                 1L << 30,
                 64 << 10,
                 16 << 10,
@@ -104,7 +104,7 @@ class MergedRunsTest {
                 8,
                 Duration.ofMinutes(5),
                 Duration.ofHours(6));
-        return new ClusterShape(1, 4, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+        return new ClusterShape(1, 9, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
     }
 
     enum Fault {

@@ -31,6 +31,9 @@ final class StoredRunMerger {
 
     private static final int MIN_RUN_COUNT = 4;
 
+    /** A merge reads each run in two to four pieces per run, which must be far fewer than the shards. */
+    private static final int MIN_SHARDS_PER_RUN = 8;
+
     /** Offsets in a run have 31 bits, and rows may be encoded differently in the merged one. */
     private static final long MAX_MERGED_BYTES = 3L << 29;
 
@@ -67,7 +70,9 @@ final class StoredRunMerger {
             }
             groups.getLast().add(run);
         }
-        return groups.stream().filter(group -> group.size() >= MIN_RUN_COUNT).toList();
+        return groups.stream()
+                .filter(group -> group.size() >= MIN_RUN_COUNT && group.size() <= shardCount / MIN_SHARDS_PER_RUN)
+                .toList();
     }
 
     /** Returns one run with the partitions and rows of {@code runs}, whose files it deletes. */
