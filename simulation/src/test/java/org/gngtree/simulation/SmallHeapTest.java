@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
@@ -249,11 +251,15 @@ class SmallHeapTest {
         assertThat(observedBytes).contains(BuildSizing.estimateEncodedBytes(chunkRowCount, dimension));
     }
 
-    /** A row of two values takes three times their size in a sort. */
+    /**
+     * A row of two values takes three times their size in a sort. The bytes per row of a scratch file depend on the tree, so the test derives the rows
+     * per run from the number of files in the last pass.
+     */
     @Test
     void sortRunsAreSizedWithTheIdsOfTheirRows() {
         int rowCount = 5 * TENTH_HEAP_ROW_COUNT;
         List<Integer> scratchFileSizes = new ArrayList<>();
+        AtomicBoolean hasStartedShards = new AtomicBoolean();
         ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
         scripted.cluster.addListener(new ClusterListener() {
             @Override
@@ -262,10 +268,19 @@ class SmallHeapTest {
                     SimulatedDisk.Operation operation,
                     String fileName,
                     @Nullable SimulatedFile file) {
-                // Other large temporary files are renamed.
-                if (operation == SimulatedDisk.Operation.DELETE && fileName.startsWith("tmp-")) {
+                // Other temporary files are renamed, except the single byte of a write test.
+                if (hasStartedShards.get()
+                        && operation == SimulatedDisk.Operation.DELETE
+                        && fileName.startsWith("tmp-")
+                        && file.getSize() > 1) {
                     scratchFileSizes.add(file.getSize());
                 }
+            }
+
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                hasStartedShards.compareAndSet(false, method.equals("build.shard"));
             }
         });
         scripted.runScenario(() -> {
@@ -274,8 +289,11 @@ class SmallHeapTest {
             scripted.convergence.awaitStorage();
         });
 
-        // The file holds the values and the packed ids of its run.
-        assertThat((long) Collections.max(scratchFileSizes)).isBetween(HEAP_BYTES / 32 / 4, HEAP_BYTES / 32 / 2);
+        long maxRunRowCount = HEAP_BYTES / 32 / (3 * 2 * Float.BYTES);
+        IntSummaryStatistics sizes =
+                scratchFileSizes.stream().mapToInt(Integer::intValue).summaryStatistics();
+        assertThat(rowCount / sizes.getCount()).isBetween(maxRunRowCount / 2, maxRunRowCount);
+        assertThat((double) sizes.getMax()).as("bytes of the largest run").isLessThan(1.2 * sizes.getAverage());
     }
 
     /** No sort runs once the shards are pulled, so only an index writer can wait for the pool. */
