@@ -18,17 +18,24 @@ public final class ThreadPriority {
     private static final int PRIO_PROCESS = 0;
     private static final int CALLER = 0;
 
-    /** A fifth of the normal weight: messages and reserved queries preempt a build, but a flood of them does not stop it. */
-    static final int BACKGROUND_NICE_VALUE = 7;
+    /**
+     * Divides the weights of builds by four on a single core, where about five of their threads would together weigh as much as a
+     * search. See journal/night-latency.md.
+     */
+    private static final int NICE_OFFSET = Runtime.getRuntime().availableProcessors() == 1 ? 6 : 0;
+
+    /** At most a fifth of the normal weight: messages and reserved queries preempt a build, but a flood of them does not stop it. */
+    static final int BACKGROUND_NICE_VALUE = 7 + NICE_OFFSET;
 
     /** A quarter of the weight of a build thread, because more search threads run at the same time. */
-    static final int EXCESS_QUERY_NICE_VALUE = 13;
+    static final int EXCESS_QUERY_NICE_VALUE = 13 + NICE_OFFSET;
 
     /**
      * Nice values by prefix of the thread name. They let queries preempt these threads, which weigh at least as much as a
      * build thread. The optimizing compiler otherwise takes half of a single core from queries for minutes.
      */
-    private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 7, "bulk-io-", 5);
+    private static final Map<String, Integer> SERVICE_NICE_VALUES =
+            Map.of("C2 Compiler", 7, "bulk-io-", 5 + NICE_OFFSET);
 
     private static final BackgroundThreads BACKGROUND_THREADS = new BackgroundThreads();
 
