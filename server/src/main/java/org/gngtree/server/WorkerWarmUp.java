@@ -85,11 +85,7 @@ final class WorkerWarmUp {
             }
         });
         QueryWarmUp.warmUpEncoding();
-        long startNanoTime = scheduler.getNanoTime();
-        // When many workers start together, clients have no faster node, and a slow answer is better than none.
-        while (!end.isDone() && !node.isSearchedByPeers() && !tasks.hasElapsed(startNanoTime, MAX_LISTEN_DELAY)) {
-            tasks.sleep(RETRY_DELAY);
-        }
+        tasks.awaitDone(end, MAX_LISTEN_DELAY);
     }
 
     /** Runs the code of searches and builds on synthetic rows, at the priority of builds. */

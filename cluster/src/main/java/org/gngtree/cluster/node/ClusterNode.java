@@ -28,7 +28,6 @@ import org.gngtree.cluster.export.PartEncoder;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.lease.LeaseRenewer;
 import org.gngtree.cluster.lease.ReadLease;
-import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.CatalogGossip;
 import org.gngtree.cluster.membership.ClusterAdoption;
 import org.gngtree.cluster.membership.HeartbeatSender;
@@ -306,14 +305,6 @@ public final class ClusterNode {
 
     public ClusterApi getApi() {
         return api;
-    }
-
-    /** Returns whether this node knows that its peers do not send its searches to other replicas. */
-    public boolean isSearchedByPeers() {
-        CatalogClient catalogClient = node.catalogClient();
-        return catalogClient.isSynchronized()
-                && !catalogClient.hasHeartbeatTimedOut(node.getName())
-                && !catalogClient.getSpeeds().isStarting(node.getName());
     }
 
     public QueryWarmUp createQueryWarmUp() {
