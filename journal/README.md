@@ -46,6 +46,8 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [cold-scan](cold-scan.md) | Planes within subtrees, nibble planes, and leaf hyperboxes in columns |
 | | [row-prefetch](row-prefetch.md) | Concurrent row reads, and keeping cell files cached |
 | | [processor-shares](processor-shares.md) | Sharing cores among searches and builds, and three causes of collapse |
+| | [night-latency](night-latency.md) | The priority of builds on one core |
+| | [busy-workers](busy-workers.md) | Why a saturated worker keeps its searches |
 | | [row-masks](row-masks.md) | Excluding rows before they can tighten a bound |
 | | [unindexed-rows](unindexed-rows.md) | Finding rows before their build |
 | | [filters](filters.md) | Semantics, gathering the matching codes, and the cost of attributes in builds and uploads |

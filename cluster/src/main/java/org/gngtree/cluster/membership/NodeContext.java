@@ -10,6 +10,7 @@ import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.ProcessorLoad;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.cluster.runtime.Tasks;
@@ -23,6 +24,7 @@ public record NodeContext(
         Tasks tasks,
         MemoryBudget memory,
         SearchScheduler searchScheduler,
+        ProcessorLoad processorLoad,
         Rpc rpc,
         CatalogClient catalogClient,
         Peers peers) {
@@ -48,6 +50,7 @@ public record NodeContext(
                 tasks,
                 memory,
                 new SearchScheduler(scheduler),
+                new ProcessorLoad(scheduler),
                 rpc,
                 catalogClient,
                 new Peers(scheduler, rpc, catalogClient));

@@ -10,6 +10,7 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.TrafficMeter;
+import org.gngtree.cluster.runtime.ProcessorLoad;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 
@@ -28,8 +29,11 @@ public final class ThroughputProbe {
     private static final RpcMethod<ByteBuffer, ByteBuffer> TRANSFER = new RpcMethod<>(
             "probe.transfer", RpcMethod.Purpose.REPLICATION, RpcMethod.LONG_TIMEOUT, Codec.BULK, Codec.BULK);
 
-    private static final RpcMethod<Boolean, Long> COUNT_BYTES = RpcMethod.define(
-            "probe.count-bytes", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(1), Boolean.class, Long.class);
+    private static final RpcMethod<Boolean, Usage> GET_USAGE = RpcMethod.define(
+            "probe.get-usage", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(1), Boolean.class, Usage.class);
+
+    /** Multiplies the limits of a target with a busy processor, whose probe waits for the core. */
+    private static final int BUSY_FACTOR = 3;
 
     /** The durations exceed a collector pause. */
     private static final Thresholds DETECTION =
@@ -54,8 +58,11 @@ public final class ThroughputProbe {
     public void registerHandlers(Rpc rpc, Consumer<ByteBuffer> diskRoundTrip) {
         TrafficMeter meter = rpc.getTrafficMeter();
         rpc.registerHandler(COMPARE, this::isTargetSlow);
+        ProcessorLoad load = new ProcessorLoad(scheduler);
         rpc.registerAsyncHandler(
-                COUNT_BYTES, _ -> CompletableFuture.completedFuture(meter.getSentBytes() + meter.getReceivedBytes()));
+                GET_USAGE,
+                _ -> CompletableFuture.completedFuture(
+                        new Usage(meter.getSentBytes() + meter.getReceivedBytes(), load.isBusy())));
         rpc.registerHandler(TRANSFER, payload -> {
             long startNanoTime = scheduler.getNanoTime();
             diskRoundTrip.accept(payload);
@@ -67,30 +74,44 @@ public final class ThroughputProbe {
     private boolean isTargetSlow(Request request) {
         Thresholds thresholds = request.wasSlow ? RECOVERY : DETECTION;
         long startNanoTime = scheduler.getNanoTime();
-        CompletableFuture<Long> startBytes = caller.startCall(request.target, COUNT_BYTES, true);
+        CompletableFuture<Usage> startUsage = caller.startCall(request.target, GET_USAGE, true);
         CompletableFuture<ByteBuffer> transfer = caller.startCall(request.target, TRANSFER, createPayload());
         long referenceDiskNanos =
                 caller.callNode(request.reference, TRANSFER, createPayload()).getLong();
         Duration slowDuration = tasks.getElapsed(startNanoTime).multipliedBy(thresholds.factor);
         Duration timeout = Collections.max(List.of(slowDuration, thresholds.minDuration));
-        if (tasks.awaitDone(transfer, timeout.minus(tasks.getElapsed(startNanoTime)))) {
-            // Busy processors and links lengthen both round trips, which hides a slow disk.
-            return !transfer.isCompletedExceptionally()
-                    && transfer.join().getLong()
-                            > Math.max(thresholds.factor * referenceDiskNanos, thresholds.minDiskDuration.toNanos());
+        // Busy processors and links lengthen both round trips, which hides a slow disk.
+        long maxDiskNanos = Math.max(thresholds.factor * referenceDiskNanos, thresholds.minDiskDuration.toNanos());
+        if (!exceedsLimits(transfer, timeout.minus(tasks.getElapsed(startNanoTime)), maxDiskNanos)) {
+            return false;
         }
+        boolean isTransferDone = transfer.isDone();
+        Usage usage = measureUsageSince(request.target, startUsage);
         // A healthy worker with many callers delays the probe too, but transfers their bytes meanwhile.
-        long otherBytes = countBytesSince(request.target, startBytes);
-        return otherBytes / (2.0 * transferBytes) * slowDuration.toNanos() < timeout.toNanos();
+        if (!isTransferDone && usage.byteCount / (2.0 * transferBytes) * slowDuration.toNanos() >= timeout.toNanos()) {
+            return false;
+        }
+        return request.wasSlow
+                || !usage.isBusy
+                || exceedsLimits(
+                        transfer,
+                        timeout.multipliedBy(BUSY_FACTOR).minus(tasks.getElapsed(startNanoTime)),
+                        BUSY_FACTOR * maxDiskNanos);
     }
 
-    /** Returns 0 if {@code target} does not reply. */
-    private long countBytesSince(String target, CompletableFuture<Long> startBytes) {
-        CompletableFuture<Long> difference = caller.startCall(target, COUNT_BYTES, true)
-                .thenCombine(startBytes, (endCount, startCount) -> endCount - startCount)
-                .exceptionally(_ -> 0L);
-        tasks.awaitDone(difference, COUNT_BYTES.timeout());
-        return difference.getNow(0L);
+    private boolean exceedsLimits(CompletableFuture<ByteBuffer> transfer, Duration timeout, long maxDiskNanos) {
+        return !tasks.awaitDone(transfer, timeout)
+                || (!transfer.isCompletedExceptionally()
+                        && transfer.join().getLong(transfer.join().position()) > maxDiskNanos);
+    }
+
+    /** Returns {@link Usage#NONE} if {@code target} does not reply. */
+    private Usage measureUsageSince(String target, CompletableFuture<Usage> startUsage) {
+        CompletableFuture<Usage> difference = caller.startCall(target, GET_USAGE, true)
+                .thenCombine(startUsage, (end, start) -> new Usage(end.byteCount - start.byteCount, end.isBusy))
+                .exceptionally(_ -> Usage.NONE);
+        tasks.awaitDone(difference, GET_USAGE.timeout());
+        return difference.getNow(Usage.NONE);
     }
 
     private ByteBuffer createPayload() {
@@ -99,6 +120,11 @@ public final class ThroughputProbe {
 
     /** A target is slow if its round trip or its disk takes {@code factor} times as long as that of the reference, and exceeds the minimum. */
     private record Thresholds(int factor, Duration minDuration, Duration minDiskDuration) {}
+
+    /** The bytes that a worker has sent and received, and its {@link ProcessorLoad}. */
+    private record Usage(long byteCount, boolean isBusy) {
+        static final Usage NONE = new Usage(0, false);
+    }
 
     /** {@code wasSlow} is the previous result for {@code target}. */
     record Request(String target, String reference, boolean wasSlow) {}

@@ -34,8 +34,7 @@ public final class ThreadPriority {
      * Nice values by prefix of the thread name. They let queries preempt these threads, which weigh at least as much as a
      * build thread. The optimizing compiler otherwise takes half of a single core from queries for minutes.
      */
-    private static final Map<String, Integer> SERVICE_NICE_VALUES =
-            Map.of("C2 Compiler", 7, "bulk-io-", 5 + NICE_OFFSET);
+    private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 7, "bulk-io-", 5);
 
     private static final BackgroundThreads BACKGROUND_THREADS = new BackgroundThreads();
 

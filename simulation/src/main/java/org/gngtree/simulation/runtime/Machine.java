@@ -18,6 +18,7 @@ public final class Machine {
     private int diskSlowdown = 1;
     private int searchSlowdown = 1;
     private int backgroundSlowdown = 1;
+    private boolean isProcessorBusy;
 
     /** Creates a machine whose process has not been started. */
     public Machine(EventLoop loop, String name, Hardware hardware, SimulatedDisk.Observer diskObserver) {
@@ -102,6 +103,15 @@ public final class Machine {
     /** Multiplies the duration of a search's units of work by {@code factor}. */
     public void setSearchSlowdown(int factor) {
         searchSlowdown = factor;
+    }
+
+    /** Makes the process report that it uses all cores, without delaying it. */
+    public void setProcessorBusy(boolean isBusy) {
+        isProcessorBusy = isBusy;
+    }
+
+    boolean isProcessorBusy() {
+        return isProcessorBusy;
     }
 
     long drawWorkNanos(Scheduler.WorkClass workClass) {

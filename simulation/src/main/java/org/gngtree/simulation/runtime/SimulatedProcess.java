@@ -127,7 +127,7 @@ public final class SimulatedProcess implements Scheduler {
 
     @Override
     public ProcessorUsage getProcessorUsage() {
-        return new ProcessorUsage(0, 0);
+        return new ProcessorUsage(machine.isProcessorBusy() ? getCoreCount() * loop.getNowNanos() / 1e9 : 0, 0);
     }
 
     @Override

@@ -50,6 +50,9 @@ final class ShardQueryDispatcher {
 
     private static final int MIN_CONCURRENT_CALL_COUNT = 8;
 
+    /** A refused call with more probes would make a replica without row files read thousands of rows from the chunks of all workers. */
+    private static final int MAX_SUBSTITUTED_QUERY_COUNT = 31;
+
     private final NodeContext node;
     private final SearchRoutes routes;
     private final Catalog catalog;
@@ -201,6 +204,7 @@ final class ShardQueryDispatcher {
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries) {
         return createInteractiveScatter(
                         method, routes.getWorkerLatencies(), shardQueries, this::orderReplicas, items -> items)
+                .substituteRefusals(shardQueries.size() <= MAX_SUBSTITUTED_QUERY_COUNT)
                 .monitorStragglersWith(node.catalogClient().getSpeeds().createSearchMonitor())
                 .checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
     }

@@ -1,0 +1,26 @@
+# Busy workers keep their work
+
+**Problem.** On 36 one-core machines with 180M `manifold` rows, the standard load collapsed twice (measured at `43e7357d`). During a night, five healthy workers with a
+saturated core failed the [probe](K256-slow-worker.md), and counted as slow. Their searches went to replicas without row files, whose random reads of uncached chunks then
+took 30% of *every* worker's core: the median was 12 s for 20 s. With a cold JIT compiler it was 6 s for 25 s, again with chunk reads. Sixty prints at once all failed, while each
+worker read 150 MB/s of chunks instead of 6.
+
+All three mechanisms that move a search assumed that the substitute is about as cheap. It is, where the chunks fit the page cache: on loopback, a query took 32 ms of
+processor time with six workers and with four. That is why no local run had shown the collapse.
+
+**Decision.** A worker that has used over 60% of its cores in the last half second is *busy* (`ProcessorLoad`). One that waits for a disk, a link or its host is not.
+
+| Mechanism | Change |
+|---|---|
+| Probe | A busy worker has three times the limits: 3 s for the round trip, 1.5 s for the disk. Recovery keeps its limits |
+| Progress check | A busy worker confirms any search of its last 4 s. Before, 250 ms without a step, which a demoted thread easily exceeds, started a hedge and made other queries avoid the worker |
+| Refusal for a backlog | A call with 32 or more probes is not repeated on another replica. The client retries it |
+
+| Rejected | Reason |
+|---|---|
+| A longer step timeout for all | Tried [earlier](rebuild-under-load.md#hedges-sustain-an-overload): a really slow worker then fails queries |
+| No mark for a busy worker | Searches and the compiler can keep a worker with a slow disk above 60%, and it would hold up the build again |
+| The machine's idle time | Other processes decide it. A worker that they starve *should* lose its work |
+| No failover after any refusal | One slow worker then fails single queries (`SlowSearchWorkerTest`) |
+
+**Tests.** `BusyWorkerTest` runs each delay with a busy and with an idle processor, so the idle case is the former behaviour.

@@ -1,0 +1,26 @@
+# Query latency during a night
+
+**Problem.** On one-core workers, a night made queries 1.3 to 2 times slower, although builds ran at nice 7. The bursts of 40 probes set the p99.
+
+**Cause.** Nice 7 is a fifth of a search thread's weight, but one core has about five such threads: two for building, one or two for reading, the compiler and the
+bulk transfers. Together they weighed as much as the search.
+
+Measured on six pinned one-core workers with 3M `manifold` rows, 50 kNN queries a second and a burst every 0.7 s. The threads of running workers were
+reniced, alternately, for two rounds of three nights each. Times are milliseconds.
+
+| Nice value of builds | Night, s | Single: p50 | p99 | Burst: p50 | p90 |
+|---|---|---|---|---|---|
+| Between the nights, all rounds | | 18-24 | 46-73 | 72-94 | 106-130 |
+| 7 | 3.9-6.8 | 31, 28 | 99, 84 | 112, 115 | 167, 201 |
+| **13** | 3.9-8.3 | 23, 22 | 73, 80 | 79, 93 | 124, 117 |
+| 19 | 4.4-5.6 | 23, 23 | 88, 67 | 90, 82 | 124, 115 |
+
+The scheduler conserves work, so the night's time stays within its noise. At 13, searches beyond their share can still have a quarter of that weight, at 19, which keeps the
+division of an overloaded core as it was.
+
+**Only a single core gets the lower priority.** With more cores there is about one build thread per core, and another process on the machine would slow a build four times as much.
+
+**Two kinds of thread keep their values,** although the experiment moved them too, so the gain as built may be smaller. The compiler is the best use of a core after a restart. Bulk
+transfers carry the [probe](busy-workers.md) for slow workers, which a lower priority would fail more often.
+
+**What remains.** Young collections pause a worker for 15 to 115 ms during a night, about once per 2 s. Among hundreds of workers, each step of a query meets such a pause.
