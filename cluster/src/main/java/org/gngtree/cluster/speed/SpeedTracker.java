@@ -60,11 +60,6 @@ public final class SpeedTracker {
                 : Set.of();
     }
 
-    /** Returns the nodes whose last report said that they are starting, and those that have sent none since they timed out. */
-    public synchronized Set<String> listUnstartedNodes() {
-        return Set.copyOf(startingNodes);
-    }
-
     /** Names the worker for which most nodes have recently waited, if any. */
     public synchronized Optional<String> describeDelay() {
         return detector.findMostOverdueNode(_ -> true)

@@ -204,7 +204,7 @@ final class ShardQueryDispatcher {
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries) {
         return createInteractiveScatter(
                         method, routes.getWorkerLatencies(), shardQueries, this::orderReplicas, items -> items)
-                .substituteRefusals(shardQueries.size() <= MAX_SUBSTITUTED_QUERY_COUNT)
+                .substituteRefusals(Math.max(minBatchQueryCount, shardQueries.size()) <= MAX_SUBSTITUTED_QUERY_COUNT)
                 .monitorStragglersWith(node.catalogClient().getSpeeds().createSearchMonitor())
                 .checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
     }

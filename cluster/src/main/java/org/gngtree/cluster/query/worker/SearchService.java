@@ -136,7 +136,8 @@ public final class SearchService {
                 router.orElse(null));
         int countedBatches = isLargeBatch ? 1 : 0;
         largeBatchCount.addAndGet(countedBatches);
-        Runnable removeCall = runningRequests.addCall(request.requestId(), node.processorLoad().tolerateBusyDelay(job::isProgressing), job::cancelSteps);
+        Runnable removeCall = runningRequests.addCall(
+                request.requestId(), node.processorLoad().tolerateBusyDelay(job::isProgressing), job::cancelSteps);
         WorkerSearch search = new WorkerSearch(services, request, options, job);
         return (isLargeBatch
                         ? startLargeBatch(request, waves.cost(), search, job)
