@@ -54,6 +54,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [index-format-2](index-format-2.md) | One format for attribute frames, streamed subtrees and kept codebooks |
 | | [candidate-lists](candidate-lists.md) | Votes in batches on one snapshot, the binary body, and audit digests |
 | | [routing-at-scale](routing-at-scale.md) | A compact router, and spreading a print over nodes |
+| | [prints-at-scale](prints-at-scale.md) | One worker of a 2-billion-row index: a circular scan, cheap planes and a second seed round |
 | | [print-interfaces](print-interfaces.md) | Concurrent batches in every client, and rotating endpoints |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | | [dataset-revisions](dataset-revisions.md) | Snapshots, and a revision that no answer goes below |

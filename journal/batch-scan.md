@@ -103,4 +103,37 @@ Writing the index, row and cell files of 250,000 rows took 453 instead of 415 ns
 | Stricter limits for a shared grid on `skewed` | 79 reads instead of 81 at 0.035; 60 when the largest sampled error decides; 48 with no shared grid |
 | Transparent huge pages | 930 instead of 953 |
 
-Not tried: 8-bit codes, which the codebook's first byte allows; and multiplying shorts instead of lookups on AVX2.
+The codebook's first byte allows 8-bit codes. [Prints at scale](prints-at-scale.md) has the later work on planes and on AVX2.
+
+## A second machine
+
+On an Ice Lake core at a load of 200, with subtrees of 17,000 rows and [the new planes](prints-at-scale.md#planes), in three alternating rounds of elapsed time:
+
+| | Now | Faiss | Faiss over now |
+|---|--:|--:|--:|
+| k = 10, 2,816 probes at once | 1,750, 1,470, 1,290 | 12,440, 10,240, 10,080 | 7.1, 7.0, 7.8 |
+| k = 100, 1,024 | 4,410, 2,640, 2,400 | 13,540, 10,530, 10,450 | 3.1, 4.0, 4.3 |
+| k = 1,000, 256 | 15,010, 11,130, 10,000 | 12,830, 10,590, 9,750 | 0.85, 0.95, 0.97 |
+
+**The processor improved these ratios, and not the code,** which took 0.87 to 1.03 times its earlier time. The lookups are 32% of the profile at k = 10, and nothing else exceeds 5%. They need 48
+instructions per block on two ports, or 8.6 ns at 2.8 GHz. At k = 1,000 the largest item is decoding single rows, at 10%; by calculation, keeping a tile's decoded rows for later probes would save 8%.
+
+Eight-bit codes were rejected by calculation. A lookup resolves only 6 bits, so they would save decoding and reads alone, which was 10% in the prototype. They add 16 bytes to each of three
+replicas, which makes 559 written bytes per row against a limit of 550.
+
+### Single queries against 0.4.0
+
+Both releases alternated in one JVM, each on its own index of 2 to 2.5 million rows. Cells are the median ratio of 7 to 15 passes; single passes range from 0.5 to 2.
+
+| Now over 0.4.0 | k = 10 | k = 100 | k = 1,000 | Radius | Cube | Partial box |
+|---|--:|--:|--:|--:|--:|--:|
+| `manifold` | 0.98 | 1.04 | 1.04 | 0.99 | 0.98 | 1.01 |
+| `skewed` | 0.93 | 1.01 | 1.08 | 1.02 | 0.93 | 0.99 |
+| Real, with copied stages | 1.20 to 1.34 | 1.16 to 1.24 | 1.11 | 1.16 | 1.08 | 0.95 |
+| Real | 1.01 | 0.97 | 0.87 | 0.98 | | |
+| `duplicates` | **1.28** | **1.17** | 1.06 | **1.14** | 0.88 | 1.09 |
+
+Copying a block into the aligned tile pays only if several probes scan it, so up to three now scan the later stages where they are. Side by side that gained 7%, so the step between the
+two rows of real figures is partly noise. Always testing nibbles, and three other ways of prefetching, each changed at most the noise.
+
+`duplicates` is slower by 5 to 25 microseconds. On the release's own index, the ratios are 1.07 to 1.10, so part of it comes from the new tree; its largest cost is testing the boxes of exact leaves.

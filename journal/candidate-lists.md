@@ -22,6 +22,11 @@ revisions, and leave twelve unrelated audit entries.
 The general estimate of a JSON body's parsed size counts 20 bytes per comma. That is 330 MB for a valid 32 MiB body of short numbers, above what any
 request may hold, so `vectors` is parsed separately at 4 bytes per coordinate.
 
+Reading votes from the index's frames stays unbuilt. Every worker would decode values for all its hits, of which one in about 90 reaches the answer at 2 billion rows, and corrections and
+unindexed rows need the column files anyway.
+
+A node whose catalog lagged replied 400 for a `group_by` or `attributes` column that an acknowledged import had added. Both are now checked within the catalog lookup, like a filter's.
+
 ## A wrong answer that the simulation found
 
 Two of the fixed seeds returned a vote beyond `max_distance`. A worker without a row file defers its candidates, and the receiving node measured

@@ -60,8 +60,22 @@ the nodes' CPU time against no filter, as medians of four or five rounds after a
 | 1 site | 0.55 | **1.42** |
 
 Bold figures miss the target. On `skewed`, a filter that matches almost nothing still takes 0.68, so little is left for a scan to save. Its clusters are
-well separated, so a filter by site removes a probe's own cluster; probably many others are then about equally far, and none can be pruned. That was not profiled.
+well separated, so a filter by site removes a probe's own cluster; probably many others are then about equally far, and none can be pruned.
 Untried: one gathered segment per shard, which would skip the descent for sparse masks.
+
+### The floor on `skewed`
+
+With [planes in batches](prints-at-scale.md), on two one-core workers, the unfiltered print takes 0.74 to 0.79 s and the ratios are worse. Cells are medians of five rounds. The second row also stops at a child's first plane if that excludes it.
+
+| | 90% | 70% | 50% | 10% | 1% | 0.1% | One person | 50 sites | 10 sites | 1 site |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Planes first | 1.08 | 1.20 | 1.11 | **0.95** | 0.95 | 1.12 | 1.08 | **1.73** | **2.81** | **2.30** |
+| Subtrees without a match skipped first | 1.14 | 1.11 | 1.18 | **0.82** | 0.87 | 1.11 | 0.70 | **1.56** | **2.28** | **1.76** |
+
+At 10%, the search threads are 55% of a worker's time and the lookups 2%; the rest is planes, tables, messages and votes, which no mask shortens. Even one person takes 0.70.
+
+With 10 sites, the mean squared distance of the nearest match is 12.3 instead of 0.34, so this is another query: it searches 4.7 shards instead of 1.9, and reads 42 rows instead of 9. Byte tables lose
+about 7% of the squared radius to rounding, which is much of a distant cluster's depth, so decoding becomes a fifth of the time. Untried: tables of the excess over a block's smallest gap.
 
 ## Building
 

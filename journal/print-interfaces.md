@@ -40,6 +40,16 @@ therefore the worker's scan, and no binary answer format was built.
 With `benchmarks/run prints` on 4 million `manifold` rows, one print took 0.62 to 0.74 s, and 20 at once 7.4 to 9.7 s. Four prints 3 s apart, beside a rebuild of 4.3 s, took
 0.7 to 3.0 s.
 
+## The command line again
+
+A dataset of 5,000 rows isolates the client. Beyond the time of one probe, a print took the command 1.06 s and 1.5 s of CPU, and with only the first compiler tier 0.70 and 0.90 s, in medians of three
+alternating runs. Python took 0.53 s, so the ratio is 1.3 where the search is nearly free; a run at a load of 230 gave 2.4. An answer of a million hits took 7.1 s instead of 6.5.
+
+A latent takes 0.12 to 0.14 s more than one probe, against 0.013 s in Python. That is a difference of two start-ups of 1.4 to 2.1 s, and loads no more classes. No method has over 1% of
+a print's profile; a quarter is the compiler, and a fifth the interpreter. The target therefore stays missed for a latent.
+
+`local query` answers one query at a time again unless `--batch-size` is given, because its `elapsed_seconds` is a latency.
+
 ## Spreading queries
 
 Queries go to the endpoints in turn. Staying on one node had also kept a client's versions in order, because nodes learn of a commit at different times. The clients now

@@ -44,4 +44,4 @@ A print is 2,900 probes, so routing alone takes 2.3 s of one core. Even a router
 | Clients send batches to several endpoints | Chosen for plain queries, six at a time: 0.4 s of routing in sequence (extrapolated). |
 
 A delegate answers for a pinned version, and its votes count only if its revision is the receiving node's. Otherwise, and after a failure or
-an unanswered progress check, the receiving node searches the batch itself. No run on 400 machines has confirmed these extrapolations.
+an unanswered progress check, the receiving node searches the batch itself. [Coarser routing](prints-at-scale.md) has since cut these times to a tenth.
