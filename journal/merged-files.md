@@ -42,6 +42,9 @@ until none is running. Queries never read it, because it lacks later deletions.
 A backup lists small chunks that have been deleted since, or a merged one that was split. A successor's name now has its last id too, and the recovery takes each id from the newest
 orphaned chunk that spans it. Row files can restore the rows of such a chunk but not its labels, so a lost column file now starts the recovery as well.
 
+The first test of this passed without that rule: the simulated power cut had undone the deletions of the old files. Once they were really gone, a build that started before the
+recovery waited for ever for the names that it had cached. Failing it broke the promise that a build commits, so it now resumes from its checkpoint in a new workspace.
+
 ## Measurements
 
 1,000 enrolments of 100 rows, five per second, on the [cluster of four workers](unindexed-rows.md#measurements) left 9 merged chunks. The median enrolment took 0.23 s

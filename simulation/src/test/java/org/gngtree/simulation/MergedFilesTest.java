@@ -17,6 +17,7 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.MatchedFile;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.MergedFiles;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -159,14 +160,23 @@ class MergedFilesTest {
             String digest = scenario.buildVersion().treeDigest();
             List<ImportedFile> files = listFiles();
             Runnable restoreEarlyLog = cluster.backUpLog();
+            List<Chunk> lostChunks = new ArrayList<>(scenario.listChunks());
             resumeMerging.run();
             awaitChunkCount(1);
             Runnable restoreLog = knowsMerge ? cluster.backUpLog() : restoreEarlyLog;
+            lostChunks.addAll(scenario.listChunks());
             client.callWithRetries("remove", api -> api.removeFile(DATASET, 7, "remove"));
             scenario.scripted.convergence.awaitStorage();
 
+            // The power cut would undo the deletions that no directory sync has covered.
+            lostChunks.stream().flatMap(chunk -> chunk.listBlobNames().stream()).forEach(scenario::destroyFile);
             scenario.forceRecovery(restoreLog, List.of());
-            assertThat(scenario.buildVersion().treeDigest()).isEqualTo(digest);
+            scenario.scripted.convergence.runWithDeadline(
+                    "build",
+                    () -> assertThat(scenario.buildVersion().treeDigest()).isEqualTo(digest));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "recovery",
+                    () -> scenario.listChunks().stream().anyMatch(lostChunks::contains) ? "a chunk is lost" : null);
             assertThat(listFiles()).isEqualTo(files);
             scenario.verifyVersions();
             scenario.checkAnswer(

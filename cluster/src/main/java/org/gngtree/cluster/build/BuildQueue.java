@@ -16,6 +16,7 @@ import org.gngtree.cluster.build.workspace.BuildColumns;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.ProgressReporter;
+import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildPhase;
@@ -131,7 +132,11 @@ public final class BuildQueue {
             AtomicBoolean isRunning = new AtomicBoolean(true);
             progress.startReporting(isRunning::get);
             try {
-                retryBuild(build.id(), new BuildRun(services, leadership, workspace, job, progress), progress);
+                retryBuild(
+                        build.id(),
+                        new BuildRun(services, leadership, workspace, job, progress),
+                        progress,
+                        Workspaces.countCompactions(catalog, build.id()));
             } finally {
                 isRunning.set(false);
             }
@@ -199,8 +204,8 @@ public final class BuildQueue {
                                         .isEmpty()));
     }
 
-    /** Returns once the build is final, the leadership has ended, or the build yields to another one. */
-    private void retryBuild(long buildId, BuildRun run, ProgressReporter progress) {
+    /** Returns once the build is final, the leadership has ended, the build yields to another one, or it needs a new workspace. */
+    private void retryBuild(long buildId, BuildRun run, ProgressReporter progress, long compactionCount) {
         long startNanoTime = node.scheduler().getNanoTime();
         int defectCount = 0;
         double stalledFraction = -1;
@@ -211,6 +216,11 @@ public final class BuildQueue {
             } catch (RuntimeException cause) {
                 ApiException error = Tasks.toApiException(cause);
                 if (!isUnfinished(buildId)) {
+                    return;
+                }
+                if (Workspaces.countCompactions(leadership.getCatalog(), buildId) != compactionCount) {
+                    // The recovery of a restored catalog has moved the same rows into other files.
+                    progress.commitProgress();
                     return;
                 }
                 LOG.info("Build {} is waiting: {}", buildId, error.getMessage());

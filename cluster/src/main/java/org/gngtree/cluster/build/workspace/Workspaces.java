@@ -63,7 +63,10 @@ public final class Workspaces {
         Entry entry;
         synchronized (this) {
             entry = entries.computeIfAbsent(
-                    new Key(job.key(), catalog.findHistoryId(), countCompactions(catalog, job)),
+                    new Key(
+                            job.key(),
+                            catalog.findHistoryId(),
+                            countCompactions(catalog, job.key().id())),
                     _ -> new Entry(createWorkspace(catalog, job)));
             entry.userCount++;
             entry.isRepair |= job.repair();
@@ -113,9 +116,10 @@ public final class Workspaces {
                 || node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
     }
 
-    private static long countCompactions(Catalog catalog, BuildJob job) {
+    /** Returns a number that changes when the chunks of build {@code buildId} may have been replaced. */
+    public static long countCompactions(Catalog catalog, long buildId) {
         return catalog.requireDataset(
-                        catalog.requireBuild(job.key().id()).specification().dataset())
+                        catalog.requireBuild(buildId).specification().dataset())
                 .input()
                 .edits()
                 .compactionCount();
