@@ -20,3 +20,12 @@ Every distinct set of replicas is one more triple of failures that loses rows, s
 
 The band is at least four chunks wide on each side, so small datasets stay where they are. A target keeps half as much free space as its source, or
 equal shares would fill a small disk. With at most three zones their totals are fixed, and each is balanced by itself.
+
+## Measured
+
+Once, on loopback: three one-core workers with 3M rows, and three added under 5 queries per second. Within 35 s of their start each new worker had
+257 MB, the lower bound of the band, and 70 s later the old ones had dropped from 771 to 514 MB. None of 806 queries failed, the 252 compared answers equalled a scan,
+and no file was under-replicated at any sample. Each new worker then built five shards.
+
+The first planner checked the confirmations of every file in every pass, which took 15% of the leader's profile at 76,000 chunks. It now
+groups the files by their replica lists, and checks only those that it is about to move.

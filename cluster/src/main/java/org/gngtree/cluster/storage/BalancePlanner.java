@@ -19,6 +19,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.MemberCommands.ChangeReplicas.Change;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the chunks and column files to move, until each worker's input is within a tolerance of the mean. With at most as many zones as
@@ -76,7 +77,7 @@ final class BalancePlanner {
         /** Counts the pending moves as finished. */
         private long inputBytes;
 
-        /** The files that this worker has not confirmed. */
+        /** The files of this worker that still have a surplus replica. */
         private int pendingCount;
 
         private long lowBytes;
@@ -95,7 +96,7 @@ final class BalancePlanner {
         private final Map<String, Worker> workers = new HashMap<>();
 
         private final Map<String, List<Worker>> groups = new TreeMap<>();
-        private final Map<List<String>, Deque<Blob>> movableBlobsByCopyset = new LinkedHashMap<>();
+        private final Map<List<String>, Deque<Blob>> blobsByCopyset = new LinkedHashMap<>();
         private final Set<String> busySources = new HashSet<>();
 
         Pass(ReplicaHealth health, Placement placement) {
@@ -112,34 +113,31 @@ final class BalancePlanner {
                             .add(getWorker(name));
                 }
             }
+            Map<List<String>, List<Blob>> blobsByReplicas = new LinkedHashMap<>();
             for (Blob blob : catalog.blobs().values()) {
                 if (BlobKind.CHUNK.matchesName(blob.name()) || BlobKind.LABELS.matchesName(blob.name())) {
-                    countBlob(blob);
+                    blobsByReplicas
+                            .computeIfAbsent(blob.replicas(), _ -> new ArrayList<>())
+                            .add(blob);
                 }
             }
+            blobsByReplicas.forEach(this::countBlobs);
             groups.values().forEach(this::setBounds);
         }
 
-        private void countBlob(Blob blob) {
-            List<String> replicas = blob.replicas();
-            List<String> confirmed = health.listConfirmedReplicas(blob);
-            boolean hasSurplus = replicas.size() > placement.getReplicaCount();
-            boolean isMovable = confirmed.size() == placement.getReplicaCount()
-                    && !hasSurplus
-                    && workers.keySet().containsAll(replicas)
-                    && !health.getCatalog().isOwnerActive(BlobNames.getOwnerId(blob.name()));
-            List<String> copyset = isMovable ? replicas.stream().sorted().toList() : List.of();
-            if (isMovable) {
-                movableBlobsByCopyset
-                        .computeIfAbsent(copyset, _ -> new ArrayDeque<>())
-                        .add(blob);
+        private void countBlobs(List<String> replicas, List<Blob> blobs) {
+            int replicaCount = placement.getReplicaCount();
+            if (replicas.size() == replicaCount && workers.keySet().containsAll(replicas)) {
+                List<String> copyset = replicas.stream().sorted().toList();
+                blobsByCopyset.computeIfAbsent(copyset, _ -> new ArrayDeque<>()).addAll(blobs);
+                replicas.forEach(name -> getWorker(name).copysets.add(copyset));
             }
-            for (String name : replicas.subList(0, Math.min(replicas.size(), placement.getReplicaCount()))) {
+            long byteCount = blobs.stream().mapToLong(Blob::size).sum();
+            for (String name : replicas.subList(0, Math.min(replicas.size(), replicaCount))) {
                 Worker worker = workers.get(name);
                 if (worker != null) {
-                    worker.inputBytes += blob.size();
-                    worker.pendingCount += confirmed.contains(name) ? 0 : 1;
-                    worker.copysets.add(copyset);
+                    worker.inputBytes += byteCount;
+                    worker.pendingCount += replicas.size() > replicaCount ? blobs.size() : 0;
                 }
             }
         }
@@ -187,7 +185,20 @@ final class BalancePlanner {
         }
 
         private Deque<Blob> getBlobs(Route route) {
-            return movableBlobsByCopyset.getOrDefault(route.copyset, new ArrayDeque<>());
+            return blobsByCopyset.getOrDefault(route.copyset, new ArrayDeque<>());
+        }
+
+        /** Returns the first committed file of {@code route} whose replicas are all confirmed, and discards those before it. */
+        private @Nullable Blob findMovableBlob(Route route) {
+            Deque<Blob> blobs = getBlobs(route);
+            while (!blobs.isEmpty()
+                    && (health.listConfirmedReplicas(blobs.getFirst()).size() < route.copyset.size()
+                            || health.getCatalog()
+                                    .isOwnerActive(BlobNames.getOwnerId(
+                                            blobs.getFirst().name())))) {
+                blobs.removeFirst();
+            }
+            return blobs.peekFirst();
         }
 
         private static boolean isImbalanced(Worker source, Worker target) {
@@ -199,7 +210,7 @@ final class BalancePlanner {
          * free space as its source, which protects a smaller disk.
          */
         boolean canMove(Route route, String targetName) {
-            Blob blob = getBlobs(route).peekFirst();
+            Blob blob = findMovableBlob(route);
             Worker target = workers.get(targetName);
             if (blob == null || target == null || route.copyset.contains(targetName)) {
                 return false;
