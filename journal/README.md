@@ -60,6 +60,8 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [dataset-revisions](dataset-revisions.md) | Snapshots, and a revision that no answer goes below |
 | | [deletion](deletion.md) | Edit files, masks, and when a deletion is complete |
 | | [erasure](erasure.md) | Compaction, proof that files are gone, and restored catalogs |
+| | [corrections](corrections.md) | New values on top of every version, and erasing the old ones |
+| | [edit-merging](edit-merging.md) | Merging edit files, also for a restored catalog |
 | | [export](export.md) | The snapshot, the Parquet encoder, and a restore as an import |
 | | [named-tokens](named-tokens.md) | Tokens in the catalog, revoked like deleted rows |
 | | [read-lease](read-lease.md) | Bounding stale reads, also without a leader and while workers change |

@@ -36,3 +36,23 @@ The manifest has each file's identity as it was imported. A file whose restored 
 A flag in the manifest would have needed the history of `editedFiles`, which changes during the export.
 
 File ids are renumbered, because they must continue those of a deleted dataset of the same name. Row ids cannot be, so a restore refuses an existing dataset.
+
+## Measurements
+
+One million real rows of dimension 64; one coordinator and three workers, which shared three cores with the client on a machine with a load average of
+about 30. Seconds include the command's start. Each round ran every operation in turn. The first of four rounds was a warm-up, which overlapped a compilation.
+
+| Input | Route | Import | Export | Restore |
+|---|---|---|---|---|
+| `.fbin` | Command | 5.3, 4.6, 5.7 | 4.3, 4.2, 5.4 | 5.1, 3.9, 4.1 |
+| | Workers | 5.2, 4.7, 4.6 | 2.5, 2.2, 2.1 | 3.4, 3.5, 3.3 |
+| | Python | | 1.9, 1.3, 1.5 | 3.6, 2.0, 2.6 |
+| Parquet with a label and two attributes | Command | 13.4, 11.1, 9.2 | 6.0, 5.0, 4.5 | 5.9, 5.4, 4.7 |
+| | Workers | 11.0, 12.7, 10.3 | 1.7, 2.3, 1.9 | 3.5, 3.9, 4.2 |
+| | Python | | 1.9, 2.1, 1.6 | 2.9, 3.6, 2.7 |
+
+The command's export takes about 3 s longer than Python's; that was not profiled. S3 was tested, not timed. pyarrow read the same vectors, and DuckDB 1.5.1 the same count, sum and sampled values.
+
+## A failure
+
+The simulation found a download that failed with 404: the node took its catalog before it had caught up with the export, and so lacked the chunk.

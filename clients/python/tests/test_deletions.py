@@ -1,10 +1,11 @@
 """Deletions of rows."""
 
+import datetime
 from unittest.mock import Mock
 
 import pytest
 
-from gngtree import ApiError, Deletion, NotFoundError
+from gngtree import ApiError, Deletion, NotFoundError, Update
 from gngtree._deletions import delete_rows
 
 PERSON_FILTER = {"person": {"eq": "a"}}
@@ -23,6 +24,19 @@ def test_deleted_rows_leave_searches_and_row_reads(client, new_dataset):
     assert new_dataset.list_files()[0].deleted_row_count == 2
     with pytest.raises(NotFoundError):
         new_dataset.get_row(0)
+
+
+def test_updated_rows_keep_their_ids(client, new_dataset):
+    attributes = {"person": ["a", "b"], "day": [datetime.date(2020, 1, 1)] * 2}
+    revision = new_dataset.import_rows([[0.5], [1.5]], attributes=attributes).revision
+    client.wait_for_build(new_dataset.submit_build().id)
+    values = {"person": None, "day": datetime.date(2021, 2, 3)}
+
+    assert new_dataset.update_rows(PERSON_FILTER, values, dry_run=True) == Update(revision, 1)
+    assert new_dataset.update_rows(PERSON_FILTER, values) == Update(revision + 1, 1)
+
+    corrected = {"person": {"exists": False}, "day": {"gt": "2021-01-01"}}
+    assert new_dataset.search([9], 2, filter=corrected).ids.tolist() == [0, -1]
 
 
 def test_pending_deletion_is_polled(monkeypatch):

@@ -3,7 +3,7 @@
 from ._candidates import Candidate, CandidateList
 from ._client import Client
 from ._dataset import Dataset
-from ._deletions import Deletion, ErasureStatus
+from ._deletions import Deletion, ErasureStatus, Update
 from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, UnavailableError
 from ._exports import Export, S3Settings
 from ._orphans import OrphanedFile, OrphanList, Orphans
@@ -37,6 +37,7 @@ __all__ = [
     "Token",
     "Tokens",
     "UnavailableError",
+    "Update",
     "UpgradeNode",
     "UpgradeStatus",
     "UpgradeZone",

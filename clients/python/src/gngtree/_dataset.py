@@ -16,7 +16,15 @@ from ._arrays import round_to_float32
 from ._attributes import AttributeTable, list_attribute_columns, split_table
 from ._candidates import CandidateList, create_vector_request, parse_candidates
 from ._columns import ColumnOptions, bind_queries, bind_rows
-from ._deletions import Deletion, ErasureStatus, delete_rows, fetch_erasure_status, recover_deletions
+from ._deletions import (
+    Deletion,
+    ErasureStatus,
+    Update,
+    delete_rows,
+    fetch_erasure_status,
+    recover_deletions,
+    update_rows,
+)
 from ._errors import NotFoundError
 from ._exports import Export, S3Settings, create_worker_request, download_export, upload_export
 from ._failover import FailoverCaller
@@ -167,6 +175,13 @@ class Dataset:
         With `dry_run`, it only counts them.
         """
         return delete_rows(self._caller, self._path, encode_filter(filter), dry_run)
+
+    def update_rows(self, filter: Filter, values: Mapping[str, AttributeValue], *, dry_run: bool = False) -> Update:
+        """Gives the rows that match `filter` new `values` by column, in every version. "label" names the label.
+
+        Ids are unchanged. It waits like `delete_rows`, and with `dry_run` only counts the rows.
+        """
+        return update_rows(self._caller, self._path, encode_filter(filter), encode_filter(values), dry_run)
 
     def get_erasure_status(self) -> ErasureStatus:
         """Tells whether deleted rows are still on a disk, and what keeps them there."""

@@ -1,4 +1,4 @@
-"""Deletions of rows, and their erasure."""
+"""Deletions and corrections of rows, and their erasure."""
 
 import time
 from dataclasses import dataclass, fields
@@ -16,6 +16,14 @@ class Deletion:
 
     revision: int
     deleted_row_count: int
+
+
+@dataclass(frozen=True)
+class Update:
+    """`revision` is the revision of the dataset that the update created, or that a dry run read."""
+
+    revision: int
+    updated_row_count: int
 
 
 @dataclass(frozen=True)
@@ -53,7 +61,18 @@ def delete_rows(caller: FailoverCaller, dataset_path: str, row_filter: JsonObjec
     return Deletion(reply["revision"], reply["deleted_row_count"])
 
 
+def update_rows(
+    caller: FailoverCaller, dataset_path: str, row_filter: JsonObject | None, values: JsonObject | None, dry_run: bool
+) -> Update:
+    """Submits an update, and polls until it is no longer pending."""
+    body = encode_json({"filter": row_filter, "set": values, "dry_run": bool(dry_run)})
+    reply = caller.execute_request(create_write("POST", f"{dataset_path}/updates", body))
+    if reply["state"] == "pending":
+        await_deletion(caller, dataset_path, reply["revision"])
+    return Update(reply["revision"], reply["updated_row_count"])
+
+
 def await_deletion(caller: FailoverCaller, dataset_path: str, revision: int) -> None:
-    """Polls until no deletion up to `revision` is pending."""
+    """Polls until no deletion or update up to `revision` is pending."""
     while caller.execute_request(Request("GET", f"{dataset_path}/deletions/{revision:d}"))["state"] == "pending":
         time.sleep(_POLL_SECONDS)

@@ -2,7 +2,7 @@ package org.gngtree.api;
 
 import org.jspecify.annotations.Nullable;
 
-/** The operations that delete and erase single rows. The contract of {@link ClusterApi} applies. */
+/** The operations that delete, correct and erase single rows. The contract of {@link ClusterApi} applies. */
 public interface DeletionApi {
     /**
      * {@code POST /v1/datasets/{name}/deletions}: hides the rows that match a filter in every version, and omits them from later builds. It
@@ -13,12 +13,18 @@ public interface DeletionApi {
     /** {@code GET /v1/datasets/{name}/deletions/{revision}}. */
     Deletion getDeletion(String dataset, long revision);
 
+    /** {@code POST /v1/datasets/{name}/updates}: like {@link #submitDeletion}, but gives the rows new labels or attributes. */
+    Update submitUpdate(String dataset, UpdateRequest request, @Nullable String idempotencyKey);
+
+    /** {@code GET /v1/datasets/{name}/updates/{revision}}. */
+    Update getUpdate(String dataset, long revision);
+
     /** {@code GET /v1/datasets/{name}/erasure}. */
     ErasureStatus getErasureStatus(String dataset);
 
     /**
-     * {@code POST /v1/datasets/{name}/recover-deletions?apply=B}: decides about the deletions that a restore or a forced recovery has lost, after
-     * which the dataset answers again. It deletes their rows if {@code apply} is true, and otherwise keeps those that are not erased.
+     * {@code POST /v1/datasets/{name}/recover-deletions?apply=B}: decides about the deletions and updates that a restore or a forced recovery has lost, after
+     * which the dataset answers again. It repeats them if {@code apply} is true, and otherwise keeps the rows and values that are not erased.
      */
     Deletion recoverDeletions(String dataset, boolean apply, @Nullable String idempotencyKey);
 }

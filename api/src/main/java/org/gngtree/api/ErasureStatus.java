@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What keeps the deleted rows of a dataset on the disks. The lists are empty if {@code pendingRowCount} is 0.
  *
- * @param pendingRowCount the rows of all deletions of which a node may still store one
+ * @param pendingRowCount the rows of all deletions and updates of which a node may still store a row or an old value
  * @param blockingVersions the retained versions that were built with such a row
  * @param blockingBuilds the unfinished builds that read such a row, or during which no chunk can be replaced
  * @param compactingRowCount the rows that no version or build reads, and whose chunks are not replaced yet

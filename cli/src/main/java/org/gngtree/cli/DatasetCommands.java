@@ -2,9 +2,12 @@ package org.gngtree.cli;
 
 import java.io.IOException;
 import java.util.Map;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.Filter;
+import org.gngtree.api.Update;
+import org.gngtree.api.UpdateRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
 import picocli.CommandLine.ArgGroup;
@@ -94,12 +97,43 @@ final class DatasetCommands {
         DeletionRequest request = new DeletionRequest(Filter.fromJson(filter), isDryRun);
         try (GngTreeClient client = connection.createClient()) {
             Deletion deletion = client.submitDeletion(name, request, null);
-            if (deletion.state() == Deletion.State.PENDING) {
-                console.printMessage(
-                        "revision " + deletion.revision()
-                                + " is durable; waiting until every node has applied it or lost its read lease, which takes about 2 minutes");
-            }
+            announceWait(deletion.state(), deletion.revision());
             console.printResult(client.awaitDeletion(deletion));
+        }
+    }
+
+    @Command(
+            name = "update-rows",
+            description = "Correct the labels or attributes of the matching rows in every version. Ids are unchanged.")
+    void updateRows(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Option(
+                            names = "--filter",
+                            required = true,
+                            paramLabel = "JSON",
+                            description = "The conditions that a row must meet.")
+                    String filter,
+            @Option(
+                            names = "--set",
+                            required = true,
+                            paramLabel = "JSON",
+                            description = "The new values by column, such as {\"person\": \"p8\"}.")
+                    String values,
+            @Option(names = "--dry-run", description = "Only count the rows.") boolean isDryRun,
+            @Mixin ConnectionOptions connection) {
+        UpdateRequest request = new UpdateRequest(Filter.fromJson(filter), ColumnValues.fromJson(values), isDryRun);
+        try (GngTreeClient client = connection.createClient()) {
+            Update update = client.submitUpdate(name, request, null);
+            announceWait(update.state(), update.revision());
+            console.printResult(client.awaitUpdate(update));
+        }
+    }
+
+    private void announceWait(Deletion.State state, long revision) {
+        if (state == Deletion.State.PENDING) {
+            console.printMessage(
+                    "revision " + revision
+                            + " is durable; waiting until every node has applied it or lost its read lease, which takes about 2 minutes");
         }
     }
 
@@ -116,7 +150,7 @@ final class DatasetCommands {
 
     @Command(
             name = "recover-deletions",
-            description = "Apply or discard the deletions that a restore or a forced recovery has lost.")
+            description = "Apply or discard the deletions and updates that a restore or a forced recovery has lost.")
     void recoverDeletions(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @ArgGroup(multiplicity = "1") RecoveryChoice choice,
@@ -219,10 +253,13 @@ final class DatasetCommands {
     }
 
     static final class RecoveryChoice {
-        @Option(names = "--apply", required = true, description = "Delete their rows again.")
+        @Option(names = "--apply", required = true, description = "Repeat them.")
         boolean applies;
 
-        @Option(names = "--discard", required = true, description = "Serve their rows again, unless those are erased.")
+        @Option(
+                names = "--discard",
+                required = true,
+                description = "Serve the earlier rows and values, unless those are erased.")
         boolean discards;
     }
 }

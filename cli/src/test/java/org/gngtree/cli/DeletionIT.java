@@ -10,7 +10,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -106,6 +108,51 @@ class DeletionIT extends ImportFixture {
             CommandResult result = runImport(file, "--replace-by=Person", reader);
             assertRowCount(result, 202);
             assertThat(result.parseJson().get("deleted_row_count").asLong()).isEqualTo(expectedCount);
+        }
+    }
+
+    /** The second file has no column file until the correction is folded. */
+    @Test
+    void correctedValuesReachFiltersAndNoImportRevertsThem() throws IOException {
+        Path file = writeRows("a.csv", 0);
+        runImport(file, "--vector-column=x", "--attribute-column=person").assertSuccess();
+        runImport(writeFile("b.csv", "x\n1000.5\n"), "--ignore-column=person").assertSuccess();
+        buildIndex();
+        for (Map.Entry<String, String> refusal : Map.of(
+                        "{}",
+                        "at least one column",
+                        "{\"finger\": 1}",
+                        "'finger' is unknown",
+                        "{\"person\": 1}",
+                        "expected a string",
+                        "{\"label\": \"a\"}",
+                        "without labels",
+                        "person=1",
+                        "invalid JSON")
+                .entrySet()) {
+            runCommand("update-rows", "--filter", PERSON_FILTER, "--set", refusal.getKey())
+                    .assertFailure(refusal.getValue());
+        }
+
+        JsonNode update = runCommand(
+                        "update-rows", "--filter", "{\"person\": {\"exists\": false}}", "--set", "{\"Person\": \"p9\"}")
+                .parseJson();
+
+        assertThat(update.get("updated_row_count").asLong()).isEqualTo(1);
+        try (GngTreeClient client = createClient()) {
+            assertThat(client.updateRows(
+                                    dataset, Filter.fromJson(PERSON_FILTER), Collections.singletonMap("person", null))
+                            .updatedRowCount())
+                    .isEqualTo(100);
+            assertRowCount(runImport(file), 301);
+            for (int buildCount = 0; buildCount < 3; buildCount++, buildIndex()) {
+                QueryRequest request = QueryRequest.createKnn(new float[1], 5)
+                        .withFilter(Filter.createIn("person", List.of("p1", "p9")));
+                assertThat(client.runQuery(dataset, request).ids()).containsExactly(300);
+                assertThat(client.runScan(dataset, request).ids()).containsExactly(300);
+                assertThat(client.getRow(dataset, 300).attributes()).containsEntry("person", "p9");
+                assertThat(client.getRow(dataset, 1).attributes()).containsEntry("person", null);
+            }
         }
     }
 

@@ -229,6 +229,12 @@ class MonitoringIT {
     private static void callDeletionOperations(OpenApiChecker api) throws Exception {
         api.callOperation("pinVersion", "", 200, "tiny", 1);
         api.callOperation("unpinVersion", "", 200, "tiny", 1);
+        JsonNode update = api.callOperation(
+                "submitUpdate", "{\"filter\": {\"label\": {\"eq\": \"b\"}}, \"set\": {\"label\": \"c\"}}", 202, "tiny");
+        assertThat(api.callOperation("getUpdate", "", 200, "tiny", update.get("revision"))
+                        .get("updated_row_count")
+                        .asLong())
+                .isEqualTo(1);
         JsonNode deletion =
                 api.callOperation("submitDeletion", "{\"filter\": {\"label\": {\"eq\": \"a\"}}}", 202, "tiny");
         assertThat(deletion.get("deleted_row_count").asLong()).isEqualTo(1);

@@ -16,7 +16,9 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Filter;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.Update;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.NodeFactory;
@@ -38,10 +40,16 @@ class DeletionFaultTest {
     private DeletionScenario scenario;
     private Client client;
     private SimulationRandom random;
+    private boolean updatesRows;
+    private final List<String> renamedPersons = new ArrayList<>(List.of("p0"));
     private final List<Runnable> answerChecks = new ArrayList<>();
     private final Map<String, DeletionScenario.Export> copies = new TreeMap<>();
     private final List<String> persons = new ArrayList<>(
             IntStream.range(0, 40).mapToObj(index -> "p" + index).toList());
+
+    static LongStream listUpdateSeeds() {
+        return listSeeds().filter(seed -> seed % 2 == 1);
+    }
 
     static LongStream listSeeds() {
         return LongStream.rangeClosed(
@@ -59,6 +67,14 @@ class DeletionFaultTest {
     void restoredExportHasTheRowsOfItsRevision(long seed) {
         runScenario(seed, List.of(this::copyDataset));
         assertThat(copies).isNotEmpty();
+    }
+
+    /** Half of the changes rename a person, and the queries filter by the old and the new names. */
+    @ParameterizedTest
+    @MethodSource("listUpdateSeeds")
+    void everyReadHasTheCorrectedValuesOfItsRevision(long seed) {
+        updatesRows = true;
+        runScenario(seed, List.of(this::copyDataset));
     }
 
     private void runScenario(long seed, List<Runnable> furtherOperations) {
@@ -119,6 +135,16 @@ class DeletionFaultTest {
 
     /** Adds the wait for each deletion to {@code tasks}. */
     private void changeRows(List<CompletableFuture<Void>> tasks) {
+        if (updatesRows && random.nextBoolean()) {
+            String person = persons.remove(random.nextInt(persons.size()));
+            String newPerson = "u" + scenario.revision;
+            renamedPersons.addAll(List.of(person, newPerson));
+            Update update =
+                    scenario.submitUpdate(person, newPerson, random.nextBoolean() ? "label of " + newPerson : null);
+            persons.add(newPerson);
+            tasks.add(client.startTask(() -> scenario.awaitUpdate(update)));
+            return;
+        }
         if (persons.size() < 20 || random.drawChance(0.2)) {
             String prefix = "r" + scenario.revision + "-";
             int personCount = random.nextInt(1, 4);
@@ -179,7 +205,12 @@ class DeletionFaultTest {
                 .getRow(random.nextInt(scenario.model.countRows()))
                 .vector();
         QueryRequest request = (random.nextBoolean() ? QueryRequest.createKnn(probe, 30) : DeletionScenario.ALL_ROWS)
-                .withIncludeUnindexed(includesUnindexed);
+                .withIncludeUnindexed(includesUnindexed)
+                .withAttributes(updatesRows ? List.of("person") : null)
+                .withFilter(
+                        updatesRows && random.nextBoolean()
+                                ? Filter.createIn("person", List.copyOf(renamedPersons))
+                                : null);
         boolean isScan = random.drawChance(0.1);
         try {
             Answer answer = client.callNode(

@@ -4,21 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.Filter;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.tree.SubtreeBuilder;
 import org.gngtree.simulation.check.ReferenceScan;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a dataset at each revision, derived from what its clients sent and were told. Row {@code id} has the index {@code id}. */
 final class DeletionModel {
@@ -27,6 +32,23 @@ final class DeletionModel {
     private final List<Row> rows = new ArrayList<>();
     private final Map<Long, Long> deletionRevisions = new HashMap<>();
     private final Map<Long, Long> removalRevisions = new HashMap<>();
+
+    /** The corrected persons and labels, by id and revision. */
+    private final Map<Long, NavigableMap<Long, Values>> corrections = new HashMap<>();
+
+    /** Gives {@code ids} the person {@code person}, and the label {@code label} unless that is null. */
+    void recordUpdate(long[] ids, long revision, String person, @Nullable String label) {
+        for (long id : ids) {
+            Values values = new Values(person, label == null ? getValues(id, revision).label : label);
+            corrections.computeIfAbsent(id, _ -> new TreeMap<>()).put(revision, values);
+        }
+    }
+
+    Values getValues(long id, long revision) {
+        Map.Entry<Long, Values> corrected =
+                corrections.getOrDefault(id, Collections.emptyNavigableMap()).floorEntry(revision);
+        return corrected == null ? new Values(getRow(id).person, createLabel(id)) : corrected.getValue();
+    }
 
     static String createLabel(long id) {
         return "<row " + id + ">";
@@ -57,7 +79,7 @@ final class DeletionModel {
 
     long[] listPersonIds(String person) {
         return LongStream.range(0, rows.size())
-                .filter(id -> getRow(id).person.equals(person))
+                .filter(id -> getValues(id, Long.MAX_VALUE).person.equals(person))
                 .toArray();
     }
 
@@ -98,20 +120,39 @@ final class DeletionModel {
     }
 
     void checkAnswer(QueryRequest request, Answer answer, long buildRevision, long revision) {
-        long[] expectedIds =
-                ReferenceScan.scanRows(
-                                listValues(), DIMENSION, listSearchedIds(request, buildRevision, revision), request)
-                        .stream()
-                        .mapToLong(ReferenceScan.Hit::id)
-                        .toArray();
+        long[] expectedIds = ReferenceScan.scanRows(
+                        listValues(),
+                        DIMENSION,
+                        Arrays.stream(listSearchedIds(request, buildRevision, revision))
+                                .filter(id -> passesFilter(request.filter(), getValues(id, revision)))
+                                .toArray(),
+                        request)
+                .stream()
+                .mapToLong(ReferenceScan.Hit::id)
+                .toArray();
 
         assertThat(answer.ids())
                 .as("version %d at revision %d", answer.version(), answer.revision())
                 .isEqualTo(expectedIds);
         assertThat(Objects.requireNonNullElse(answer.labels(), List.of()))
                 .isEqualTo(Arrays.stream(expectedIds)
-                        .mapToObj(DeletionModel::createLabel)
+                        .mapToObj(id -> getValues(id, revision).label)
                         .toList());
+        if (request.attributes() != null && expectedIds.length > 0) {
+            assertThat(answer.attributes().get("person"))
+                    .isEqualTo(Arrays.stream(expectedIds)
+                            .mapToObj(id -> getValues(id, revision).person)
+                            .toList());
+        }
+    }
+
+    /** {@code filter} is null, or lists persons. */
+    private static boolean passesFilter(@Nullable Filter filter, Values values) {
+        return filter == null
+                || filter.json()
+                        .at("/person/in")
+                        .valueStream()
+                        .anyMatch(person -> person.asString().equals(values.person));
     }
 
     /** Compares {@code build} with a single-process build of the remaining rows with their ids. */
@@ -136,4 +177,6 @@ final class DeletionModel {
     }
 
     record Row(float[] vector, String person, long fileId, long revision) {}
+
+    record Values(String person, String label) {}
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.Deletion;
@@ -35,9 +37,12 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.PartDigests;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
+import org.gngtree.api.Update;
+import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.simulation.cluster.Client;
@@ -202,6 +207,62 @@ final class DeletionScenario {
         revision = Math.max(revision, deletion.revision());
     }
 
+    /** Renames a person, and returns once that is committed. */
+    Update submitUpdate(String person, String newPerson, @Nullable String label) {
+        String key = createKey();
+        long[] ids = Arrays.stream(model.listPersonIds(person))
+                .filter(id -> !model.isDeleted(id, revision))
+                .toArray();
+        Map<String, String> values =
+                label == null ? Map.of("person", newPerson) : Map.of("person", newPerson, "label", label);
+        Update update = client.callWithRetries(
+                "update",
+                api -> api.submitUpdate(
+                        DATASET, new UpdateRequest(selectPersons(person), ColumnValues.fromMap(values), null), key));
+        assertThat(update.updatedRowCount()).isEqualTo(ids.length);
+        model.recordUpdate(ids, update.revision(), newPerson, label);
+        revision = Math.max(revision, update.revision());
+        return update;
+    }
+
+    Update updatePerson(String person, String newPerson, @Nullable String label) {
+        return awaitUpdate(submitUpdate(person, newPerson, label));
+    }
+
+    Update awaitUpdate(Update submitted) {
+        Update update = submitted;
+        while (update.state() == Deletion.State.PENDING) {
+            client.sleep(Duration.ofSeconds(1));
+            update = client.callWithRetries("poll", api -> api.getUpdate(DATASET, submitted.revision()));
+        }
+        assertThat(update.updatedRowCount()).isEqualTo(submitted.updatedRowCount());
+        completeRevision = Math.max(completeRevision, update.revision());
+        return update;
+    }
+
+    static QueryRequest createPersonQuery(String... persons) {
+        return ALL_ROWS.withFilter(selectPersons(persons)).withAttributes(List.of("person"));
+    }
+
+    /** Checks a search and a scan for {@code persons} in each version, and a search of the unindexed rows. */
+    void checkPersons(String... persons) {
+        QueryRequest query = createPersonQuery(persons);
+        List<QueryRequest> requests = new ArrayList<>(List.of(query.withIncludeUnindexed(true)));
+        getStatus().versions().forEach(version -> requests.add(query.withVersion(version.version())));
+        for (QueryRequest request : requests) {
+            checkAnswer(request, client.callNode(client.drawNode(), api -> api.runQuery(DATASET, request)));
+            checkAnswer(request, client.callWithRetries("scan", api -> api.runScan(DATASET, request)));
+        }
+    }
+
+    List<Edit> listEdits() {
+        return cluster.getCommittedCatalog()
+                .requireDataset(DATASET)
+                .input()
+                .edits()
+                .edits();
+    }
+
     Deletion deletePersons(String... persons) {
         return awaitDeletion(submitDeletion(persons));
     }
@@ -276,7 +337,7 @@ final class DeletionScenario {
                         "submit", api -> api.submitBuild(dataset, new BuildRequest(1L, 3, 16), key))
                 .id());
         model.checkDigest(build, exportRevision);
-        QueryRequest request = ALL_ROWS.withMinVersion(build.version());
+        QueryRequest request = ALL_ROWS.withMinVersion(build.version()).withAttributes(List.of("person"));
         model.checkAnswer(
                 request,
                 client.callWithRetries("query", api -> api.runQuery(dataset, request)),
@@ -339,7 +400,7 @@ final class DeletionScenario {
             StoredRow row = client.callNode(node, api -> api.getRow(DATASET, id));
             assertThat(row.vector()).isEqualTo(model.getRow(id).vector());
             assertThat(row.attributes())
-                    .containsEntry("person", model.getRow(id).person());
+                    .containsEntry("person", model.getValues(id, revision).person());
         }
     }
 
@@ -374,6 +435,11 @@ final class DeletionScenario {
                 .flatMap(id -> Stream.of(
                         new String(encodeVector(id), StandardCharsets.ISO_8859_1), DeletionModel.createLabel(id)))
                 .toList();
+        return findFiles(patterns);
+    }
+
+    /** Returns the names of the files that contain one of {@code patterns}. */
+    List<String> findFiles(List<String> patterns) {
         Map<String, String> contentsByName = new TreeMap<>();
         cluster.getNodes()
                 .forEach(node -> node.getMachine()

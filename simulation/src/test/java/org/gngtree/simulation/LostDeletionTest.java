@@ -8,10 +8,12 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.OrphanedFile;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -114,6 +116,53 @@ class LostDeletionTest {
             assertThat(scenario.findDeletedRows()).isNotEmpty();
             purgeOrphans();
             scenario.awaitErasure();
+        });
+    }
+
+    /** The backup lists edit files that were merged with later ones, and deleted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoredCatalogFindsItsEditsInAMergedFile(boolean applies) {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p0");
+            scenario.updatePerson("p1", "known", null);
+            Runnable restoreLog = cluster.backUpLog();
+            long backupRevision = scenario.revision;
+            scenario.updatePerson("known", "lost", "lost label");
+            IntStream.range(2, 20).forEach(index -> scenario.deletePersons("p" + index));
+            client.sleep(Duration.ofMinutes(4));
+            assertThat(scenario.listEdits()).hasSizeLessThan(16).allMatch(edit -> edit.revision() > backupRevision);
+            scenario.forceRecovery(restoreLog, List.of());
+
+            recoverDeletions(applies);
+
+            purgeOrphans();
+            QueryRequest request = DeletionScenario.createPersonQuery("p0", "p1", "p2", "known", "lost");
+            scenario.model.checkAnswer(
+                    request,
+                    client.callNode(client.drawNode(), api -> api.runQuery(DATASET, request)),
+                    1,
+                    applies ? scenario.revision : backupRevision);
+            scenario.verifyVersions();
+        });
+    }
+
+    @Test
+    void restoredCatalogFindsTheColumnFileOfAFoldedCorrection() {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            Runnable restoreLog = cluster.backUpLog();
+            scenario.updatePerson("p1", "folded", null);
+            scenario.buildVersion();
+            scenario.awaitErasure();
+            scenario.forceRecovery(restoreLog, List.of());
+
+            recoverDeletions(true);
+
+            scenario.scripted.convergence.waitUntilResolved(
+                    "recovery", () -> scenario.getStatus().versions().isEmpty() ? null : "version 1 is retained");
+            scenario.buildVersion();
+            scenario.checkPersons("p1", "folded");
         });
     }
 

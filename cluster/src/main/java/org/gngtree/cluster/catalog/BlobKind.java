@@ -8,7 +8,7 @@ public enum BlobKind {
     /** The surviving rows of a lost chunk: a chunk file whose missing rows are NaN, which no import accepts. */
     PARTIAL(Replication.IRREPLACEABLE),
     LABELS(Replication.IRREPLACEABLE),
-    /** The ids of the rows that one {@link Edit} has deleted. */
+    /** The ids and the new values of the rows of one {@link Edit}. */
     EDIT(Replication.IRREPLACEABLE),
     /** The tree nodes, codes and ids of a shard. */
     INDEX(Replication.RECOMPUTABLE),

@@ -25,8 +25,14 @@ public final class BlobNames {
     }
 
     /** The name has the {@link Catalog#computeDatasetKey}, so that a catalog which lacks the file can tell whose rows it deletes. */
-    public static String getEditName(long ownerId, String datasetKey, long contentHash) {
-        return getPrefix(ownerId, BlobKind.EDIT, 0) + "-" + datasetKey + "-" + Long.toHexString(contentHash);
+    public static String getEditName(long ownerId, boolean hasValues, String datasetKey, long contentHash) {
+        return getPrefix(ownerId, BlobKind.EDIT, hasValues ? 1 : 0) + "-" + datasetKey + "-"
+                + Long.toHexString(contentHash);
+    }
+
+    /** Returns whether {@code name} is an edit file without a label or an attribute, which can outlive an erasure. */
+    public static boolean hasOnlyIds(String name) {
+        return BlobKind.EDIT.matchesName(name) && getIndex(name) == 0;
     }
 
     /**

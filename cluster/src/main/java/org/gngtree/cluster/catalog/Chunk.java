@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param absentIdCount the number of ids between the first and the last that no row has; null for 0, and up to catalog format 5
  * @param omitsLabels true if the column file has only attributes, and otherwise null
  * @param deletions those whose rows the files still hold, in revision order. The other rows are <i>live</i>
+ * @param corrections those that are not folded into the column file yet, in revision order
  */
 public record Chunk(
         String blobName,
@@ -22,9 +24,23 @@ public record Chunk(
         @Nullable String labelBlobName,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer absentIdCount,
         @Nullable Boolean omitsLabels,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ChunkDeletion> deletions) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ChunkDeletion> deletions,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ChunkCorrection> corrections) {
     public Chunk {
         deletions = Objects.requireNonNullElse(deletions, List.of());
+        corrections = Objects.requireNonNullElse(corrections, List.of());
+    }
+
+    /** Creates a chunk without corrections. */
+    public Chunk(
+            String blobName,
+            long firstId,
+            int rowCount,
+            @Nullable String labelBlobName,
+            @Nullable Integer absentIdCount,
+            @Nullable Boolean omitsLabels,
+            List<ChunkDeletion> deletions) {
+        this(blobName, firstId, rowCount, labelBlobName, absentIdCount, omitsLabels, deletions, List.of());
     }
 
     /** Creates a chunk with consecutive ids. */
@@ -83,16 +99,37 @@ public record Chunk(
         return deletions.isEmpty() ? getLastId() : deletions.getLast().lastLiveId();
     }
 
-    /** Returns this chunk without the deletions after {@code revision}. */
-    public Chunk selectRevision(long revision) {
-        return deletions.isEmpty()
-                ? this
-                : withDeletions(deletions.stream()
-                        .filter(deletion -> deletion.revision() <= revision)
-                        .toList());
+    public boolean hasEdits() {
+        return !deletions.isEmpty() || !corrections.isEmpty();
     }
 
-    public Chunk withDeletions(List<ChunkDeletion> newDeletions) {
-        return new Chunk(blobName, firstId, rowCount, labelBlobName, absentIdCount, omitsLabels, newDeletions);
+    /** Returns whether a row can have a label or an attribute. */
+    public boolean hasValues() {
+        return labelBlobName != null || !corrections.isEmpty();
+    }
+
+    /** Returns the revisions of the deletions and the corrections. */
+    public LongStream streamEditRevisions() {
+        return LongStream.concat(
+                deletions.stream().mapToLong(ChunkDeletion::revision),
+                corrections.stream().mapToLong(ChunkCorrection::revision));
+    }
+
+    /** Returns this chunk without the edits after {@code revision}. */
+    public Chunk selectRevision(long revision) {
+        return hasEdits()
+                ? withEdits(
+                        deletions.stream()
+                                .filter(deletion -> deletion.revision() <= revision)
+                                .toList(),
+                        corrections.stream()
+                                .filter(correction -> correction.revision() <= revision)
+                                .toList())
+                : this;
+    }
+
+    public Chunk withEdits(List<ChunkDeletion> newDeletions, List<ChunkCorrection> newCorrections) {
+        return new Chunk(
+                blobName, firstId, rowCount, labelBlobName, absentIdCount, omitsLabels, newDeletions, newCorrections);
     }
 }

@@ -2,7 +2,10 @@ package org.gngtree.cluster.catalog;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -11,9 +14,9 @@ import org.pcollections.TreePMap;
  *
  * @param edits in revision order
  * @param acknowledgedRevision no node answers any longer without the edits up to this revision
- * @param editedFiles the imported files that have deleted rows, by id, as they were imported. They outlive their chunks, so that no
+ * @param editedFiles the imported files that have deleted or corrected rows, by id, as they were imported. They outlive their chunks, so that no
  *     repeated import restores the rows
- * @param compactionCount changes whenever chunks are replaced
+ * @param compactionCount changes whenever chunks or edit files are replaced
  * @param recoveredOwnerId the operator has decided about the orphaned edit files up to this owner id
  * @param exports the open exports, by the id of the import that stands for each
  */
@@ -43,6 +46,30 @@ public record DatasetEdits(
                 .takeWhile(edit -> edit.revision() > excludedRevision)
                 .toList()
                 .reversed();
+    }
+
+    /** Like {@link #listEdits}, but throws a retryable error if no listed edit has {@code lastRevision}, which may not have arrived or been merged. */
+    public List<Edit> requireEdits(long excludedRevision, long lastRevision) {
+        List<Edit> listed = listEdits(excludedRevision, lastRevision);
+        if (lastRevision > excludedRevision
+                && (listed.isEmpty() || listed.getLast().revision() != lastRevision)) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the search needs the edit of revision " + lastRevision + ", which the worker's catalog lacks");
+        }
+        return listed;
+    }
+
+    /** Returns the edit that has created {@code revision}, or into which that revision was merged. */
+    public Optional<Edit> findEdit(long revision) {
+        return listEdits(revision - 1, Long.MAX_VALUE).stream()
+                .findFirst()
+                .filter(edit -> edit.resolveFirstRevision() <= revision);
+    }
+
+    /** Returns whether an edit after {@code revision} may have changed what a filter matches. */
+    boolean hasCorrectionAfter(long revision) {
+        return listEdits(revision, Long.MAX_VALUE).stream().anyMatch(edit -> edit.corrected() != null);
     }
 
     /** Returns whether a node may still answer without an edit up to {@code revision}. */

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The commands that delete rows. See journal/deletion.md. */
+/** The commands that delete and correct rows. See journal/deletion.md and journal/corrections.md. */
 public final class EditCommands {
     private EditCommands() {}
 
@@ -26,12 +26,16 @@ public final class EditCommands {
                 new Import.Options(0, false, dataset.getSchema(), null));
     }
 
+    private static <T> List<T> append(List<T> elements, T last) {
+        return Stream.concat(elements.stream(), Stream.of(last)).toList();
+    }
+
     static boolean isImportOpen(Catalog catalog, long importId) {
         return importId <= catalog.lastId() && catalog.isOwnerActive(importId);
     }
 
     /**
-     * The rows of one chunk that a deletion matches. The other fields are those of {@link ChunkDeletion}.
+     * The rows of one chunk that an edit matches. The other fields are those of {@link ChunkDeletion}; a correction uses only {@code rowCount}.
      *
      * @param previousLiveCount the live rows of the chunk when they were matched
      */
@@ -42,28 +46,60 @@ public final class EditCommands {
             long contentHash,
             long firstLiveId,
             long lastLiveId) {
-        ChunkDeletion toDeletion(long revision, String editFileName) {
-            return new ChunkDeletion(revision, editFileName, rowCount, contentHash, firstLiveId, lastLiveId);
+        Chunk applyTo(Chunk chunk, Edit edit) {
+            return edit.corrected() == null
+                    ? chunk.withEdits(
+                            append(
+                                    chunk.deletions(),
+                                    new ChunkDeletion(
+                                            edit.revision(),
+                                            edit.fileName(),
+                                            rowCount,
+                                            contentHash,
+                                            firstLiveId,
+                                            lastLiveId)),
+                            chunk.corrections())
+                    : chunk.withEdits(
+                            chunk.deletions(),
+                            append(
+                                    chunk.corrections(),
+                                    new ChunkCorrection(edit.revision(), edit.fileName(), rowCount)));
         }
     }
 
     /**
-     * Deletes rows and returns the new revision. If another command has changed one of their chunks since they were matched, it returns
+     * Deletes or corrects rows, and returns the new revision. If another command has changed one of their chunks or any value since they were matched, it returns
      * {@link #OUTDATED} and leaves the key unused. Either way it closes the import that owns {@code file}.
      *
      * @param datasetKey see {@link Catalog#computeDatasetKey}
      * @param file null if no row matches
+     * @param baseRevision the revision of the dataset at which the rows were matched
+     * @param corrected null for a deletion
      */
-    public record CommitDeletion(
+    public record CommitEdit(
             String key,
             String dataset,
             String datasetKey,
+            long baseRevision,
             @Nullable Blob file,
-            List<MatchedRows> matches) implements Command {
+            List<MatchedRows> matches,
+            Edit.@Nullable Corrected corrected)
+            implements Command {
         public static final long OUTDATED = 0;
 
-        public static CommitDeletion createWithoutRows(Catalog catalog, String dataset, String key) {
-            return new CommitDeletion(key, dataset, catalog.computeDatasetKey(dataset), null, List.of());
+        public static CommitEdit createWithoutRows(Catalog catalog, String dataset, String key) {
+            return new CommitEdit(
+                    key,
+                    dataset,
+                    catalog.computeDatasetKey(dataset),
+                    catalog.getDatasetRevision(dataset),
+                    null,
+                    List.of(),
+                    null);
+        }
+
+        public CommitEdit withRows(Blob newFile, List<MatchedRows> newMatches, Edit.@Nullable Corrected newCorrected) {
+            return new CommitEdit(key, dataset, datasetKey, baseRevision, newFile, newMatches, newCorrected);
         }
 
         /** Returns the revision that an earlier command with this key has created. */
@@ -77,7 +113,7 @@ public final class EditCommands {
             Catalog catalog = editor.getBase();
             closeOwner(editor);
             return findRevision(catalog).isPresent() || isCurrentIn(catalog)
-                    ? editor.applyOnce(qualifyKey(), "a deletion of rows", () -> deleteRows(editor))
+                    ? editor.applyOnce(qualifyKey(), "an edit of rows", () -> editRows(editor))
                     : OUTDATED;
         }
 
@@ -90,12 +126,17 @@ public final class EditCommands {
         }
 
         private String qualifyKey() {
-            return "delete-rows/" + dataset + "/" + key;
+            return "edit-rows/" + dataset + "/" + key;
         }
 
         private boolean isCurrentIn(Catalog catalog) {
-            if (!catalog.computeDatasetKey(dataset).equals(datasetKey) || file == null) {
-                return catalog.computeDatasetKey(dataset).equals(datasetKey);
+            Dataset current = catalog.datasets().get(dataset);
+            if (!catalog.computeDatasetKey(dataset).equals(datasetKey)
+                    || (current != null && current.input().edits().hasCorrectionAfter(baseRevision))) {
+                return false;
+            }
+            if (file == null) {
+                return true;
             }
             Map<String, Integer> liveCounts = catalog.requireDataset(dataset).input().files().stream()
                     .flatMap(inputFile -> inputFile.chunks().stream())
@@ -107,41 +148,41 @@ public final class EditCommands {
                             .allMatch(match -> liveCounts.getOrDefault(match.chunkName, 0) == match.previousLiveCount);
         }
 
-        private long deleteRows(CatalogEditor editor) {
+        private long editRows(CatalogEditor editor) {
             Dataset current = editor.requireChangedDataset(dataset);
             long revision = editor.advanceDatasetRevision(dataset);
             if (file == null) {
                 return revision;
             }
-            Map<String, ChunkDeletion> deletions = matches.stream()
-                    .collect(
-                            Collectors.toMap(MatchedRows::chunkName, match -> match.toDeletion(revision, file.name())));
+            Map<String, MatchedRows> matchesByChunk =
+                    matches.stream().collect(Collectors.toMap(MatchedRows::chunkName, match -> match));
             Edit edit = new Edit(
                     revision,
                     file.name(),
                     matches.stream().mapToLong(MatchedRows::rowCount).sum(),
                     null,
-                    false);
+                    false,
+                    corrected,
+                    null);
             DatasetEdits edits = current.input().edits();
-            edits = edits.withEdits(
-                    Stream.concat(edits.edits().stream(), Stream.of(edit)).toList());
+            edits = edits.withEdits(append(edits.edits(), edit));
             List<InputFile> files = new ArrayList<>();
             for (InputFile inputFile : current.input().files()) {
-                if (!hasAnyChunk(inputFile, deletions.keySet())) {
+                if (!hasAnyChunk(inputFile, matchesByChunk.keySet())) {
                     files.add(inputFile);
                     continue;
                 }
                 edits = edits.withEditedFile(inputFile);
                 files.add(inputFile.withChunks(inputFile.chunks().stream()
-                        .map(chunk -> chunk.withDeletions(Stream.concat(
-                                        chunk.deletions().stream(), Stream.ofNullable(deletions.get(chunk.blobName())))
-                                .toList()))
+                        .map(chunk -> Optional.ofNullable(matchesByChunk.get(chunk.blobName()))
+                                .map(match -> match.applyTo(chunk, edit))
+                                .orElse(chunk))
                         .toList()));
             }
             // The import of a CommitReplacement has already dropped the replaced files that no build reads.
             for (InputFile baseFile :
                     editor.getBase().requireDataset(dataset).input().files()) {
-                if (hasAnyChunk(baseFile, deletions.keySet())
+                if (hasAnyChunk(baseFile, matchesByChunk.keySet())
                         && !edits.editedFiles().containsKey(baseFile.id())) {
                     edits = edits.withEditedFile(baseFile).dropFileName(baseFile.id());
                 }
@@ -190,15 +231,12 @@ public final class EditCommands {
 
     /**
      * Commits an import and deletes the rows that it replaces, in one revision, which it returns. Unless the dataset is still at {@code
-     * baseRevision}, it returns {@link CommitDeletion#OUTDATED}, because a concurrent import may have added such a row.
+     * baseRevision}, it returns {@link CommitEdit#OUTDATED}, because a concurrent import may have added such a row.
      *
      * @param columnFileNames the appended files, whose values have selected the rows
      */
     public record CommitReplacement(
-            ImportCommands.CommitImport commit,
-            long baseRevision,
-            List<String> columnFileNames,
-            CommitDeletion deletion)
+            ImportCommands.CommitImport commit, long baseRevision, List<String> columnFileNames, CommitEdit deletion)
             implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
@@ -209,7 +247,7 @@ public final class EditCommands {
                     || !source.listAppendedColumnFiles(catalog).equals(columnFileNames)
                     || !deletion.isCurrentIn(catalog)) {
                 deletion.closeOwner(editor);
-                return CommitDeletion.OUTDATED;
+                return CommitEdit.OUTDATED;
             }
             commit.applyTo(editor);
             return deletion.applyTo(editor);

@@ -28,7 +28,7 @@ public final class ErasureCommands {
     }
 
     /**
-     * A chunk and its successor, which has its later deletions.
+     * A chunk and its successor, which has its later edits.
      *
      * @param successor null if no row remains
      * @param blobs the files of {@code successor}
@@ -42,8 +42,10 @@ public final class ErasureCommands {
      *
      * @param recoversChunks whether the chunks are lost, and their successors stem from a compaction that a recovery has lost. The versions
      *     and builds that need an erased row then end, as they did in the lost history
+     * @param foldedRevision likewise, the last correction that the lost history has folded into the successors, or 0
      */
-    public record ReplaceChunks(long ownerId, String dataset, List<Replacement> replacements, boolean recoversChunks)
+    public record ReplaceChunks(
+            long ownerId, String dataset, List<Replacement> replacements, boolean recoversChunks, long foldedRevision)
             implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
@@ -58,7 +60,11 @@ public final class ErasureCommands {
             }
             editor.putImport(owner.closeAsCommitted(0, List.of()));
             DatasetInput input = replaceInput(current.input(), applicable);
-            List<Build> incompleteBuilds = readers.listIncompleteBuilds(input);
+            List<Build> incompleteBuilds = Stream.concat(
+                            readers.listIncompleteBuilds(input).stream(),
+                            readers.streamEarlierReaders(applicable.keySet(), foldedRevision))
+                    .distinct()
+                    .toList();
             if (!recoversChunks && !incompleteBuilds.isEmpty()) {
                 throw new ApiException(
                         ErrorCode.CONFLICT,
@@ -146,13 +152,16 @@ public final class ErasureCommands {
     public record ReleaseEdits(String dataset) implements Command {
         /** Returns the revisions of the edits of {@code dataset} that this command changes. */
         public static Set<Long> listReleasableRevisions(Dataset dataset) {
+            // The file of an earlier correction can have values of the rows.
+            Set<Long> staleRevisions = EditMerges.listStaleRevisions(dataset);
             Set<Long> revisions = dataset.input().edits().edits().stream()
+                    .takeWhile(edit -> !staleRevisions.contains(edit.revision()))
                     .filter(edit -> edit.releaseId() == null)
                     .map(Edit::revision)
                     .collect(Collectors.toCollection(HashSet::new));
             dataset.input().files().stream()
                     .flatMap(file -> file.chunks().stream())
-                    .forEach(chunk -> chunk.deletions().forEach(deletion -> revisions.remove(deletion.revision())));
+                    .forEach(chunk -> chunk.streamEditRevisions().forEach(revisions::remove));
             // A superseded chunk does not list the later deletions of its rows.
             return dataset.input().supersededFiles().isEmpty() ? revisions : Set.of();
         }
@@ -164,9 +173,7 @@ public final class ErasureCommands {
             updateEdits(
                     editor,
                     current,
-                    edit -> revisions.contains(edit.revision())
-                            ? new Edit(edit.revision(), edit.fileName(), edit.rowCount(), editor.getNextId(), false)
-                            : edit);
+                    edit -> revisions.contains(edit.revision()) ? edit.withErasure(editor.getNextId(), false) : edit);
             return 0;
         }
     }
@@ -178,9 +185,7 @@ public final class ErasureCommands {
             updateEdits(
                     editor,
                     editor.getBase().requireDataset(dataset),
-                    edit -> revisions.contains(edit.revision())
-                            ? new Edit(edit.revision(), edit.fileName(), edit.rowCount(), edit.releaseId(), true)
-                            : edit);
+                    edit -> revisions.contains(edit.revision()) ? edit.withErasure(edit.releaseId(), true) : edit);
             return 0;
         }
     }

@@ -111,7 +111,7 @@ final class FileAdmission {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     file.name()
-                            + ": --replace could restore the rows that were deleted from the file with this path; if the new contents lack them, run 'gngtree dataset remove-file "
+                            + ": --replace could restore the rows that were deleted or corrected in the file with this path; if the new contents lack them, run 'gngtree dataset remove-file "
                             + source.dataset() + " --id " + held.id() + "' and import it again");
         } else if (replacedFileIds.add(held.id())) {
             matchedFiles.add(new MatchedFile(file.name(), MatchedFile.Outcome.REPLACED, held.id()));

@@ -2,8 +2,12 @@ package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildState;
 
@@ -47,7 +51,7 @@ public final class InputReaders {
                 && second.endBuildId() == null
                 && builds.stream().allMatch(build -> first.isInputOf(build.id()) == second.isInputOf(build.id()))
                 && Stream.concat(first.chunks().stream(), second.chunks().stream())
-                        .allMatch(chunk -> chunk.deletions().isEmpty()
+                        .allMatch(chunk -> !chunk.hasEdits()
                                 && chunk.hasLabels() == model.hasLabels()
                                 && (chunk.labelBlobName() == null) == (model.labelBlobName() == null))
                 && dataset.input().areAdjacent(first, second);
@@ -61,13 +65,12 @@ public final class InputReaders {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Returns the builds, committed or not, that read a deleted row. */
+    /** Returns the builds, committed or not, that read a deleted row or an old value. */
     public List<Build> listBlockingBuilds() {
         SortedMap<Long, Build> blocking = new TreeMap<>();
         for (InputFile file : dataset.input().files()) {
             file.chunks().stream()
-                    .flatMap(chunk -> chunk.deletions().stream())
-                    .mapToLong(ChunkDeletion::revision)
+                    .flatMapToLong(Chunk::streamEditRevisions)
                     .max()
                     .ifPresent(revision -> streamReaders(file)
                             .filter(build -> build.specification().resolveRevision() < revision)
@@ -76,19 +79,26 @@ public final class InputReaders {
         return List.copyOf(blocking.values());
     }
 
-    /** Returns the chunks that have deleted rows which nothing reads, in id order. */
+    /** Returns the chunks that have deleted rows or old values which nothing reads, in id order. */
     public List<ErasableChunk> listErasableChunks() {
         List<ErasableChunk> chunks = new ArrayList<>();
         for (InputFile file : dataset.input().files()) {
-            if (file.merged() != null || dataset.input().edits().editedFiles().containsKey(file.id())) {
+            if (file.chunks().stream().anyMatch(Chunk::hasEdits)) {
                 long revision = findErasableRevision(file);
                 file.chunks().stream()
                         .map(chunk -> new ErasableChunk(chunk, revision))
-                        .filter(erasable -> erasable.countKeptRows() < erasable.chunk.rowCount())
+                        .filter(erasable -> erasable.countEditedRows() > 0)
                         .forEach(chunks::add);
             }
         }
         return chunks;
+    }
+
+    /** Returns the revisions at which the readers see the dataset. */
+    NavigableSet<Long> listRevisions() {
+        return builds.stream()
+                .map(build -> build.specification().resolveRevision())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Returns the builds of which {@code input} lacks a row. */
@@ -103,12 +113,28 @@ public final class InputReaders {
                 .toList();
     }
 
+    /** Returns the builds from before {@code revision} that read one of {@code chunks}. */
+    Stream<Build> streamEarlierReaders(Set<Chunk> chunks, long revision) {
+        return dataset.input().files().stream()
+                .filter(file -> file.chunks().stream().anyMatch(chunks::contains))
+                .flatMap(this::streamReaders)
+                .filter(build -> build.specification().resolveRevision() < revision);
+    }
+
     private Stream<Build> streamReaders(InputFile file) {
         return builds.stream().filter(build -> file.isInputOf(build.id()));
     }
 
-    /** A chunk whose deletions up to {@code revision} can be erased. */
+    /** A chunk whose edits up to {@code revision} can be applied to its files. */
     public record ErasableChunk(Chunk chunk, long revision) {
+        public long countEditedRows() {
+            return chunk.rowCount()
+                    - countKeptRows()
+                    + chunk.selectRevision(revision).corrections().stream()
+                            .mapToLong(ChunkCorrection::rowCount)
+                            .sum();
+        }
+
         public int countKeptRows() {
             return chunk.selectRevision(revision).countLiveRows();
         }

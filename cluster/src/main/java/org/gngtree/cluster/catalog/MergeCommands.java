@@ -104,8 +104,9 @@ public final class MergeCommands {
                 created.add(InputFile.fromMergedFiles(
                         pieceFiles, chunk, files.getFirst().firstBuildId()));
                 if (piece.fileCount == 1
-                        && chunk.countLiveRows()
-                                < pieceFiles.getFirst().identity().countRows()) {
+                        && (chunk.hasEdits()
+                                || chunk.countLiveRows()
+                                        < pieceFiles.getFirst().identity().countRows())) {
                     edits = edits.putFile(pieceFiles.getFirst().toEditedFile());
                 }
             }

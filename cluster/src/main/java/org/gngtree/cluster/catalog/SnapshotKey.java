@@ -13,22 +13,22 @@ import org.gngtree.api.ErrorCode;
 public record SnapshotKey(BuildKey build, long revision, long editRevision) {
     public static final long NO_EDIT = 0;
 
-    /** Returns the edits that hide rows of the build, or throws a retryable error unless {@code catalog} has all of them. */
+    /** Returns the edits that change rows of the build, or throws a retryable error unless {@code catalog} has all of them. */
     public List<Edit> requireEdits(Catalog catalog) {
-        if (editRevision == NO_EDIT) {
-            return List.of();
-        }
         Build known = catalog.builds().get(build.id());
         Dataset dataset = known == null
                 ? null
                 : catalog.datasets().get(known.specification().dataset());
-        List<Edit> edits = known == null || dataset == null
-                ? List.of()
-                : dataset.input().edits().listEdits(known.specification().resolveRevision(), editRevision);
-        if (edits.isEmpty() || edits.getLast().revision() != editRevision) {
+        if (known == null || dataset == null) {
+            return DatasetEdits.NONE.requireEdits(NO_EDIT, editRevision);
+        }
+        List<Edit> edits =
+                dataset.input().edits().requireEdits(known.specification().resolveRevision(), editRevision);
+        // A rewritten file lacks the values that no retained version needs.
+        if (dataset.versions().stream().noneMatch(version -> version.buildId() == build.id())
+                && edits.stream().anyMatch(edit -> edit.corrected() != null && edit.firstRevision() != null)) {
             throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    "the search needs the deletion of revision " + editRevision + ", which the worker's catalog lacks");
+                    ErrorCode.UNAVAILABLE, "the version of build " + build.id() + " was retired during the search");
         }
         return edits;
     }

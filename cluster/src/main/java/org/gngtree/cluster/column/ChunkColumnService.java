@@ -7,9 +7,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.edit.Corrections;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -23,10 +28,12 @@ import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnFile;
 import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.attributes.ColumnSet;
+import org.gngtree.core.attributes.FilterTable;
 import org.gngtree.core.attributes.PayloadEncoder;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shard.ChunkFile;
 
 /**
  * Reads the column file of a chunk in bulk, for builds and scans. That file can have other replicas than the rows, so every method
@@ -53,7 +60,7 @@ public final class ChunkColumnService {
         this.node = node;
     }
 
-    static void registerHandlers(NodeContext node, BlobStore store) {
+    static void registerHandlers(NodeContext node, BlobStore store, EditCache edits) {
         node.rpc()
                 .registerHandler(
                         READ_PAYLOADS,
@@ -66,30 +73,56 @@ public final class ChunkColumnService {
                                                 request,
                                                 node.settings().transferBytes()))));
         node.rpc().registerHandler(SELECT_ROWS, request -> {
-            RowFilter filter = RowFilter.fromBytes(request.filter);
-            return store.readBlob(request.blobName, Scheduler.WorkClass.BACKGROUND, source -> {
-                ColumnFile file = new ColumnFile(source, request.blobName);
-                return new SelectReply(
-                        filter.selectRows(file).toByteArray(), file.getIds().toBytes());
-            });
+            Matches matches = selectLocalRows(
+                    store, edits, request.chunk, RowFilter.fromBytes(request.filter), Scheduler.WorkClass.BACKGROUND);
+            return new SelectReply(matches.rows.toByteArray(), matches.ids.toBytes());
         });
     }
 
-    /** Returns a test of whether the row of {@code chunk} with an id passes {@code filter}, by its imported values. */
+    /** Returns the file whose replicas can filter {@code chunk}. Without a column file, the row file supplies the ids. */
+    public static String getFilteredFileName(Chunk chunk) {
+        return Objects.requireNonNullElse(chunk.labelBlobName(), chunk.blobName());
+    }
+
+    /** Evaluates {@code filter} on the corrected values of all stored rows of {@code chunk}, on a replica of {@link #getFilteredFileName}. */
+    public static Matches selectLocalRows(
+            BlobStore store, EditCache edits, Chunk chunk, RowFilter filter, Scheduler.WorkClass workClass) {
+        Corrections corrections = edits.loadCorrections(chunk);
+        String name = getFilteredFileName(chunk);
+        return store.readBlob(name, workClass, source -> {
+            ColumnFile columns = chunk.labelBlobName() == null ? null : new ColumnFile(source, name);
+            ChunkIds ids = columns == null ? ChunkFile.open(source, name).getIds() : columns.getIds();
+            FilterTable stored = columns == null ? FilterTable.fromColumns(Map.of(), chunk.rowCount()) : columns;
+            return new Matches(
+                    filter.selectRows(corrections
+                            .resolveRows(chunk.rowCount(), row -> chunk.firstId() + ids.getOffset(row))
+                            .applyTo(stored)),
+                    ids);
+        });
+    }
+
+    /** Returns a test of whether the row of {@code chunk} with an id passes {@code filter}. */
     public LongPredicate selectIds(Chunk chunk, RowFilter filter) {
-        String name = chunk.labelBlobName();
-        if (name == null || filter.isUnconditional()) {
+        if (!chunk.hasValues() || filter.isUnconditional()) {
             boolean passes = filter.acceptsRow(_ -> null);
             return _ -> passes;
         }
-        SelectReply reply = callReplica(name, SELECT_ROWS, new SelectRequest(name, filter.toBytes()));
+        SelectReply reply;
+        try {
+            reply = callReplica(getFilteredFileName(chunk), SELECT_ROWS, new SelectRequest(chunk, filter.toBytes()));
+        } catch (ApiException error) {
+            throw error.getCode() == ErrorCode.NOT_FOUND
+                    ? new ApiException(
+                            ErrorCode.UNAVAILABLE, "chunk " + chunk.blobName() + " was replaced during the scan", error)
+                    : error;
+        }
         BitSet rows = BitSet.valueOf(reply.rows);
         ChunkIds ids = ChunkIds.fromBytes(reply.ids);
         return id -> rows.get(ids.findRow(Math.toIntExact(id - chunk.firstId())));
     }
 
     /**
-     * Sets the payloads of {@code rows}, which are any rows of {@code chunk} in id order, and returns their {@link AttributeChecksum}.
+     * Sets the uncorrected payloads of {@code rows}, which are any rows of {@code chunk} in id order, and returns their {@link AttributeChecksum}.
      *
      * @param columns those of the dataset
      */
@@ -172,7 +205,10 @@ public final class ChunkColumnService {
         }
     }
 
-    private record SelectRequest(String blobName, byte[] filter) {}
+    /** The indexes of the rows that pass a filter, and the ids of all rows of their chunk. */
+    public record Matches(BitSet rows, ChunkIds ids) {}
+
+    private record SelectRequest(Chunk chunk, byte[] filter) {}
 
     /** {@code rows} has the form of {@link BitSet#toByteArray}, and {@code ids} are the {@link ChunkIds} of the file. */
     private record SelectReply(byte[] rows, byte[] ids) {}

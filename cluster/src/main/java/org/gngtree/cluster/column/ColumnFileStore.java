@@ -8,6 +8,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.StoredChunk;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -39,8 +40,8 @@ public final class ColumnFileStore {
         this.replicator = replicator;
     }
 
-    public void registerHandlers() {
-        ChunkColumnService.registerHandlers(node, store);
+    public void registerHandlers(EditCache edits) {
+        ChunkColumnService.registerHandlers(node, store, edits);
         ReplyAdmission admission = new ReplyAdmission(node.memory(), node.rpc());
         node.rpc().registerAsyncHandler(READ, request -> {
             long idCount = request.files().stream()

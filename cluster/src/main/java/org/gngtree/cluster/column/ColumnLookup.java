@@ -16,6 +16,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Snapshot;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rows.ChunkLocator;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -45,7 +46,10 @@ public final class ColumnLookup {
     private final NodeContext node;
     private final HedgePolicy hedgePolicy;
 
-    public ColumnLookup(NodeContext node, HedgePolicy hedgePolicy) {
+    private final EditCache edits;
+
+    public ColumnLookup(NodeContext node, HedgePolicy hedgePolicy, EditCache edits) {
+        this.edits = edits;
         this.node = node;
         this.hedgePolicy = hedgePolicy;
     }
@@ -94,7 +98,8 @@ public final class ColumnLookup {
     private ColumnReader.Piece fetchValues(Catalog catalog, Chunk chunk, long id, List<ColumnSelector> columns) {
         ColumnReader.Sources sources = new ColumnReader.Sources(
                 _ -> List.of(new ChunkLocator.IdRange(chunk, 0, 1)),
-                name -> catalog.requireBlob(name).replicas());
+                name -> catalog.requireBlob(name).replicas(),
+                edits::loadCorrections);
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS);
                 Deadline deadline = Deadline.start(node.scheduler(), null)) {
             return new ColumnReader(node, hedgePolicy, sources, memory).fetchPiece(columns, new long[] {id}, deadline);
@@ -120,7 +125,10 @@ public final class ColumnLookup {
         long maxRowBytes = ColumnSelector.computeMaxRowBytes(columns);
         ChunkLocator locator = new ChunkLocator(node, snapshot);
         ColumnReader reader = new ColumnReader(
-                node, hedgePolicy, new ColumnReader.Sources(locator::groupByChunk, locator::getReplicas), memory);
+                node,
+                hedgePolicy,
+                new ColumnReader.Sources(locator::groupByChunk, locator::getReplicas, edits::loadCorrections),
+                memory);
         long[] sortedIds = ColumnReader.sortDistinctIds(concatenateIds(answers, memory));
         long maxHeldBytes = node.memory().getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_HOLDING_REQUEST_COUNT;
         NavigableMap<Long, ColumnReader.Piece> piecesByFirstId = new TreeMap<>();

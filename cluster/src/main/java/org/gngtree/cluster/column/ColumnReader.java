@@ -4,9 +4,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rows.ChunkLocator;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -16,6 +19,7 @@ import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.attributes.CorrectedRows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +102,7 @@ final class ColumnReader {
                             replyRows[position] = index;
                         }
                     });
+            CorrectedRows corrected = resolveCorrections(sortedIds);
             List<AttributeColumn> values = new ArrayList<>();
             for (ColumnSelector column : columns) {
                 ColumnBuilder builder = new ColumnBuilder(column.type());
@@ -109,7 +114,9 @@ final class ColumnReader {
                         builder.addRow(reply.columns().get(values.size()), replyRows[position]);
                     }
                 }
-                values.add(builder.buildColumn());
+                values.add(Objects.requireNonNull(corrected
+                        .applyTo(Map.of(column.key(), builder.buildColumn()), sortedIds.length)
+                        .get(column.key())));
             }
             Piece piece = new Piece(sortedIds, values);
             memory.addBytes(piece.estimateBytes());
@@ -128,6 +135,17 @@ final class ColumnReader {
                 (long) reply.ids().length * REPLY_BYTES_PER_ROW + REPLY_COPY_COUNT * countBytes(reply.columns());
         deadline.abortOnFailure(() -> memory.addBytes(byteCount));
         return byteCount;
+    }
+
+    private CorrectedRows resolveCorrections(long[] sortedIds) {
+        CorrectedRows.Builder corrected = new CorrectedRows.Builder();
+        for (ChunkLocator.IdRange range : sources.chunkFinder.apply(sortedIds)) {
+            Corrections corrections = sources.correctionLoader.apply(range.chunk());
+            for (int index = range.start(); index < range.end(); index++) {
+                corrections.resolveRow(sortedIds[index], index, corrected);
+            }
+        }
+        return corrected.buildRows();
     }
 
     private List<ColumnFileStore.FileRows> groupByFile(long[] sortedIds) {
@@ -150,7 +168,9 @@ final class ColumnReader {
 
     /** Finds the chunks of ascending ids, and the replicas of a column file, as a {@link ChunkLocator} does. */
     record Sources(
-            Function<long[], List<ChunkLocator.IdRange>> chunkFinder, Function<String, List<String>> replicaFinder) {}
+            Function<long[], List<ChunkLocator.IdRange>> chunkFinder,
+            Function<String, List<String>> replicaFinder,
+            Function<Chunk, Corrections> correctionLoader) {}
 
     /** The values of ascending ids. */
     record Piece(long[] sortedIds, List<AttributeColumn> columns) {

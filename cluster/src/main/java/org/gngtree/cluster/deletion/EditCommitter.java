@@ -2,26 +2,28 @@ package org.gngtree.cluster.deletion;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.DatasetEdits;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.EditCommands;
-import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.edit.EditCache;
-import org.gngtree.cluster.edit.EditFile;
+import org.gngtree.cluster.edit.EditRewriter;
+import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.lease.EditAcknowledger;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 
@@ -33,29 +35,83 @@ public final class EditCommitter {
     private static final int MAX_RETRY_DELAY_MILLIS = 50;
 
     final RowMatcher matcher;
+    final EditCache edits;
+    final EditRewriter rewriter;
     private final NodeContext node;
     private final CatalogClient catalogClient;
-    private final BlobReplicator replicator;
 
     public EditCommitter(NodeContext node, BlobStore store, BlobReplicator replicator, EditCache edits) {
         this.node = node;
         this.catalogClient = node.catalogClient();
-        this.replicator = replicator;
+
+        this.edits = edits;
         matcher = new RowMatcher(node, store, edits);
+        rewriter = new EditRewriter(node, replicator);
     }
 
-    static long countDeletedRows(Catalog catalog, String dataset, long revision) {
-        return Stream.ofNullable(catalog.datasets().get(dataset))
-                .flatMap(found -> found.input().edits().listEdits(revision - 1, revision).stream())
-                .mapToLong(Edit::rowCount)
-                .sum();
+    /** Returns the rows that the edit of {@code revision} has corrected, or else deleted. */
+    long countRows(Catalog catalog, String dataset, long revision, boolean isCorrection) {
+        Edit edit = Optional.ofNullable(catalog.datasets().get(dataset))
+                .flatMap(found -> found.input().edits().findEdit(revision))
+                .orElse(null);
+        if (edit == null || edit.firstRevision() == null) {
+            return edit != null && (edit.corrected() != null) == isCorrection ? edit.rowCount() : 0;
+        }
+        return IdSet.uniteSets(edits.fetchSections(edit.fileName()).stream()
+                        .filter(section ->
+                                section.revision() == revision && (section.correction() != null) == isCorrection)
+                        .map(EditSection::ids)
+                        .toList())
+                .countIds();
     }
 
-    /** Returns the first result of {@code attempt} on the latest catalog that is not {@link EditCommands.CommitDeletion#OUTDATED}. */
+    /** Any past revision has a status, because an edit that matches no row leaves no record. */
+    static Deletion.State findState(Catalog catalog, String dataset, long revision) {
+        DatasetEdits recorded = catalog.requireDataset(dataset).input().edits();
+        if (revision < 1 || revision > catalog.getDatasetRevision(dataset)) {
+            throw new ApiException(
+                    ErrorCode.NOT_FOUND,
+                    "dataset '" + dataset + "' has no revision " + revision + "; the latest is "
+                            + catalog.getDatasetRevision(dataset));
+        }
+        return recorded.hasPendingEdit(revision) ? Deletion.State.PENDING : Deletion.State.COMPLETE;
+    }
+
+    /** Commits what {@code planner} derives from the latest catalog, once per idempotency {@code key}, and returns its revision. */
+    long commitEdit(String dataset, String key, ClientRequest request, Function<Catalog, Plan> planner) {
+        return repeatAttempt(catalog -> {
+            var withoutRows = EditCommands.CommitEdit.createWithoutRows(catalog, dataset, key);
+            Plan plan;
+            try {
+                plan = withoutRows.findRevision(catalog).isPresent()
+                                || request.findRefusal(catalog).isPresent()
+                        ? Plan.NONE
+                        : planner.apply(catalog);
+            } catch (ApiException error) {
+                return refuseEdit(request, withoutRows, error);
+            }
+            return commitPlan(catalog, withoutRows, plan, request::wrapCommand);
+        });
+    }
+
+    /** Makes a refusal final, unless another attempt has succeeded. The catalog does not get its message, which can quote the filter. */
+    private long refuseEdit(ClientRequest request, Command command, ApiException error) {
+        if (!Refusal.isDefinite(error)) {
+            throw error;
+        }
+        try {
+            return catalogClient.submitCommand(
+                    request.refuseCommand(command, new Refusal(error.getCode(), "the edit is refused")));
+        } catch (ApiException recorded) {
+            throw Refusal.isDefinite(recorded) ? error : recorded;
+        }
+    }
+
+    /** Returns the first result of {@code attempt} on the latest catalog that is not {@link EditCommands.CommitEdit#OUTDATED}. */
     long repeatAttempt(ToLongFunction<Catalog> attempt) {
         long revision = attempt.applyAsLong(catalogClient.readLatest());
         long startNanoTime = node.scheduler().getNanoTime();
-        while (revision == EditCommands.CommitDeletion.OUTDATED) {
+        while (revision == EditCommands.CommitEdit.OUTDATED) {
             if (node.tasks().hasElapsed(startNanoTime, RETRY_TIMEOUT)) {
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE,
@@ -77,51 +133,65 @@ public final class EditCommitter {
                         catalog, current, SnapshotChunks.selectRetained(current).listChunks()));
     }
 
-    /** Stores the ids of {@code matches}, adds them to {@code withoutRows}, and submits what {@code wrapper} makes of that command. */
-    long commitMatches(
+    /** Stores the edit file of {@code plan}, adds it to {@code withoutRows}, and submits what {@code wrapper} makes of that command. */
+    long commitPlan(
             Catalog catalog,
-            EditCommands.CommitDeletion withoutRows,
-            List<RowMatcher.LiveMatch> matches,
-            Function<EditCommands.CommitDeletion, Command> wrapper) {
-        if (matches.isEmpty()) {
+            EditCommands.CommitEdit withoutRows,
+            Plan plan,
+            Function<EditCommands.CommitEdit, Command> wrapper) {
+        if (plan.matches.isEmpty()) {
             return catalogClient.submitCommand(wrapper.apply(withoutRows));
         }
-        IdSet ids = IdSet.uniteSets(
-                matches.stream().map(match -> IdSet.fromBytes(match.ids())).toList());
-        long ownerId = openOwner(catalog.requireDataset(withoutRows.dataset()));
-        try {
-            EditFile file = EditFile.encodeIds(ownerId, withoutRows.datasetKey(), ids);
-            return catalogClient.submitCommand(wrapper.apply(new EditCommands.CommitDeletion(
-                    withoutRows.key(),
-                    withoutRows.dataset(),
-                    withoutRows.datasetKey(),
-                    replicator.replicateBytes(file.name(), file.contents()),
-                    matches.stream().map(RowMatcher.LiveMatch::rows).toList())));
-        } catch (ApiException error) {
-            node.scheduler()
-                    .startThread(() -> Tasks.tryAction(
-                            "Aborting an edit",
-                            () -> catalogClient.submitCommand(new ImportCommands.AbortImport(ownerId))));
-            throw error;
-        }
+        IdSet ids = plan.uniteIds();
+        return rewriter.runWithOwner(catalog.requireDataset(withoutRows.dataset()), ownerId -> {
+            List<EditSection> sections = plan.corrections.isEmpty()
+                    ? List.of(new EditSection(ownerId, 0, ids, null))
+                    : plan.corrections.stream()
+                            .map(correction -> new EditSection(ownerId, 0, correction.pendingIds(), correction))
+                            .toList();
+            return catalogClient.submitCommand(wrapper.apply(withoutRows.withRows(
+                    rewriter.storeFile(ownerId, withoutRows.datasetKey(), sections),
+                    plan.matches.stream().map(RowMatcher.LiveMatch::rows).toList(),
+                    plan.corrections.isEmpty()
+                            ? null
+                            : new Edit.Corrected(
+                                    ids.getMinId(),
+                                    ids.getMaxId(),
+                                    Edit.Corrected.hashChunks(plan.matches.stream()
+                                            .map(match -> match.rows().chunkName()))))));
+        });
     }
 
     /** Waits a few seconds for the acknowledgement of the committed {@code revision}. */
-    Deletion awaitDeletion(String dataset, long revision) {
-        long rowCount = countDeletedRows(node.getCatalog(), dataset, revision);
-        boolean isAcknowledged =
-                catalogClient.callLeader(EditAcknowledger.AWAIT, new EditAcknowledger.AwaitRequest(dataset, revision));
-        return new Deletion(
-                dataset, revision, rowCount, isAcknowledged ? Deletion.State.COMPLETE : Deletion.State.PENDING);
+    Deletion.State awaitEdit(String dataset, long revision) {
+        return catalogClient.callLeader(EditAcknowledger.AWAIT, new EditAcknowledger.AwaitRequest(dataset, revision))
+                ? Deletion.State.COMPLETE
+                : Deletion.State.PENDING;
     }
 
-    /** The dataset may have been replaced by one with another schema. The next attempt decides whether that refuses the request. */
-    private long openOwner(Dataset dataset) {
-        try {
-            return catalogClient.submitCommand(
-                    EditCommands.createOwner(dataset, node.scheduler().getRandomLong()));
-        } catch (ApiException error) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error);
+    Deletion awaitDeletion(String dataset, long revision) {
+        return new Deletion(
+                dataset,
+                revision,
+                countRows(node.getCatalog(), dataset, revision, false),
+                awaitEdit(dataset, revision));
+    }
+
+    /** The rows of one edit, and their {@code corrections}, which a deletion lacks. */
+    record Plan(List<RowMatcher.LiveMatch> matches, List<EditSection.Correction> corrections) {
+        static final Plan NONE = createDeletion(List.of());
+
+        static Plan createDeletion(List<RowMatcher.LiveMatch> matches) {
+            return new Plan(matches, List.of());
+        }
+
+        long countRows() {
+            return matches.stream().mapToLong(match -> match.rows().rowCount()).sum();
+        }
+
+        IdSet uniteIds() {
+            return IdSet.uniteSets(
+                    matches.stream().map(match -> IdSet.fromBytes(match.ids())).toList());
         }
     }
 }

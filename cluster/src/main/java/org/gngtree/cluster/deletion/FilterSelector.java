@@ -1,27 +1,28 @@
 package org.gngtree.cluster.deletion;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Filter;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.ChunkCorrection;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.query.FilterParser;
 import org.gngtree.core.attributes.RowFilter;
 
-/** Selects the rows that pass a filter. A repeated attempt evaluates it only on the chunks that are new. Not thread-safe. */
+/** Selects the rows that pass a filter. A repeated attempt evaluates it only on the chunks that are new or newly corrected. Not thread-safe. */
 final class FilterSelector implements RowSelector {
     /** Bounds the ids that this node holds for one deletion. At 2 bytes per scattered id, that is 16 million rows at least. */
     private static final int MAX_ID_BYTES = 32 << 20;
 
     private final RowMatcher matcher;
     private final Function<Dataset, RowFilter> filterFunction;
-    private final Set<String> filteredNames = new HashSet<>();
+    private final Map<String, List<ChunkCorrection>> filteredChunks = new HashMap<>();
     private final Map<String, byte[]> idsByChunk = new HashMap<>();
 
     FilterSelector(RowMatcher matcher, Function<Dataset, RowFilter> filterFunction) {
@@ -29,15 +30,25 @@ final class FilterSelector implements RowSelector {
         this.filterFunction = filterFunction;
     }
 
+    /** Refuses a {@code filter} without a condition, with the {@code advice} for that case. */
+    static FilterSelector createConditional(RowMatcher matcher, Filter filter, String advice) {
+        return new FilterSelector(matcher, dataset -> {
+            RowFilter parsed = FilterParser.parseFilter(filter, dataset.getSchema());
+            if (parsed.isUnconditional()) {
+                throw new ApiException(ErrorCode.INVALID_REQUEST, "filter is empty or passes every row; " + advice);
+            }
+            return parsed;
+        });
+    }
+
     @Override
     public List<RowMatcher.Selection> selectRows(Catalog catalog, Dataset dataset, List<Chunk> chunks) {
         RowFilter parsed = filterFunction.apply(dataset);
-        idsByChunk.putAll(matcher.filterChunks(
-                catalog,
-                chunks.stream()
-                        .filter(chunk -> filteredNames.add(chunk.blobName()))
-                        .toList(),
-                parsed));
+        List<Chunk> changedChunks = chunks.stream()
+                .filter(chunk -> !chunk.corrections().equals(filteredChunks.put(chunk.blobName(), chunk.corrections())))
+                .toList();
+        changedChunks.forEach(chunk -> idsByChunk.remove(chunk.blobName()));
+        idsByChunk.putAll(matcher.filterChunks(catalog, changedChunks, parsed));
         List<RowMatcher.Selection> selections = chunks.stream()
                 .flatMap(chunk -> Stream.ofNullable(idsByChunk.get(chunk.blobName()))
                         .map(ids -> new RowMatcher.Selection(chunk, ids)))
@@ -48,8 +59,8 @@ final class FilterSelector implements RowSelector {
         if (idBytes > MAX_ID_BYTES) {
             throw new ApiException(
                     ErrorCode.TOO_MANY_HITS,
-                    "the ids of the matching rows take " + idBytes + " bytes, but one deletion holds " + MAX_ID_BYTES
-                            + "; divide the filter into several deletions");
+                    "the ids of the matching rows take " + idBytes + " bytes, but one request holds " + MAX_ID_BYTES
+                            + "; divide the filter into several requests");
         }
         return selections;
     }

@@ -90,10 +90,10 @@ public final class ReplacingImports {
                             .map(selector -> committer.findMatches(catalog, source.dataset(), selector))
                             .orElse(List.of());
             long baseRevision = catalog.getDatasetRevision(source.dataset());
-            return committer.commitMatches(
+            return committer.commitPlan(
                     catalog,
                     createDeletion(catalog, source),
-                    matches,
+                    EditCommitter.Plan.createDeletion(matches),
                     deletion -> request.wrapCommand(
                             new EditCommands.CommitReplacement(commit, baseRevision, fileNames, deletion)));
         });
@@ -110,8 +110,8 @@ public final class ReplacingImports {
     }
 
     /** No key of a client has a control character. */
-    private static EditCommands.CommitDeletion createDeletion(Catalog catalog, Import source) {
-        return EditCommands.CommitDeletion.createWithoutRows(catalog, source.dataset(), "\0import-" + source.id());
+    private static EditCommands.CommitEdit createDeletion(Catalog catalog, Import source) {
+        return EditCommands.CommitEdit.createWithoutRows(catalog, source.dataset(), "\0import-" + source.id());
     }
 
     /** Returns nothing if the files have no key. Neither null nor the empty string is one. */

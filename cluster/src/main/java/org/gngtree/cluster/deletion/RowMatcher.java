@@ -2,11 +2,11 @@ package org.gngtree.cluster.deletion;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.column.ChunkColumnService;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
@@ -29,12 +30,8 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputChecksum;
-import org.gngtree.core.attributes.ColumnFile;
-import org.gngtree.core.attributes.Condition;
-import org.gngtree.core.attributes.FilterTable;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.data.ChunkIds;
-import org.gngtree.core.shard.ChunkFile;
 
 /**
  * Finds the rows of a deletion in two steps, because the two files of a chunk have different replicas: a replica of the column file
@@ -77,7 +74,7 @@ final class RowMatcher {
         Map<String, byte[]> idsByChunk = new HashMap<>();
         this.<Chunk, FilterReply>createScatter(
                         catalog,
-                        chunk -> Objects.requireNonNullElse(chunk.labelBlobName(), chunk.blobName()),
+                        ChunkColumnService::getFilteredFileName,
                         (worker, group) ->
                                 node.peers().callNode(worker, FILTER, new FilterRequest(encodedFilter, group)))
                 .streamReplies(chunks, reply -> idsByChunk.putAll(reply.idsByChunk));
@@ -92,6 +89,24 @@ final class RowMatcher {
                         selection -> selection.chunk.blobName(),
                         (worker, group) -> node.peers().callNode(worker, SUM, new SumRequest(dimension, group)))
                 .streamReplies(selections, reply -> matches.addAll(reply.matches));
+        return matches;
+    }
+
+    /** Like {@link #sumRows}, for a correction. That needs no checksums, and so no replica of the rows. */
+    List<LiveMatch> selectLiveRows(List<Selection> selections) {
+        List<LiveMatch> matches = new ArrayList<>();
+        for (Selection selection : selections) {
+            Chunk chunk = selection.chunk;
+            long[] deletedIds = edits.listDeletedIds(chunk);
+            long[] ids = Arrays.stream(IdSet.fromBytes(selection.ids).listIds(chunk.firstId(), chunk.getLastId()))
+                    .filter(id -> Arrays.binarySearch(deletedIds, id) < 0)
+                    .toArray();
+            if (ids.length > 0) {
+                matches.add(new LiveMatch(
+                        new EditCommands.MatchedRows(chunk.blobName(), chunk.countLiveRows(), ids.length, 0, 0, 0),
+                        IdSet.fromIds(ids).toBytes()));
+            }
+        }
         return matches;
     }
 
@@ -123,15 +138,11 @@ final class RowMatcher {
     }
 
     private long[] filterChunk(Chunk chunk, RowFilter filter) {
-        String columnName = chunk.labelBlobName();
-        String name = Objects.requireNonNullElse(columnName, chunk.blobName());
-        return store.readBlob(name, Scheduler.WorkClass.DISK, source -> {
-            ColumnFile columns = columnName == null ? null : new ColumnFile(source, name);
-            ChunkIds ids = columns == null ? ChunkFile.open(source, name).getIds() : columns.getIds();
-            return filter.selectRows(columns == null ? new NullColumns(chunk.rowCount()) : columns).stream()
-                    .mapToLong(row -> chunk.firstId() + ids.getOffset(row))
-                    .toArray();
-        });
+        ChunkColumnService.Matches matches =
+                ChunkColumnService.selectLocalRows(store, edits, chunk, filter, Scheduler.WorkClass.DISK);
+        return matches.rows().stream()
+                .mapToLong(row -> chunk.firstId() + matches.ids().getOffset(row))
+                .toArray();
     }
 
     private SumReply sumLocalChunks(SumRequest request) {
@@ -212,12 +223,4 @@ final class RowMatcher {
     private record SumRequest(int dimension, List<Selection> selections) {}
 
     private record SumReply(List<LiveMatch> matches) {}
-
-    /** The values of a chunk without a column file. */
-    private record NullColumns(int countRows) implements FilterTable {
-        @Override
-        public BitSet selectRows(Condition condition) {
-            return condition.selectValues(null, countRows);
-        }
-    }
 }

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.edit;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -11,12 +12,13 @@ import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.core.attributes.CorrectedRows;
 import org.gngtree.core.search.RowMask;
 import org.gngtree.core.shard.ShardIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of this worker's shards that remain after the deletions of a snapshot. A mask takes two bits per row, outside the memory pools.
+ * The rows of this worker's shards that remain after the deletions of a snapshot, and their corrected values. A mask takes two bits per row and those values, outside the memory pools.
  * That of a new revision starts from the last one, and tests each id of the shard against the later edits only. Thread-safe.
  */
 public final class DeletionMasks {
@@ -52,15 +54,10 @@ public final class DeletionMasks {
         return findMask(snapshot, shardIndex)
                 .orElseGet(() -> computations.computeShared(new Key(name, snapshot.editRevision()), () -> {
                     Map.Entry<Long, Mask> base = getMasks(name).floorEntry(snapshot.editRevision());
-                    IdSet deletedIds = edits.loadIds(node.catalogClient().lookUp(snapshot::requireEdits).stream()
-                            .filter(edit -> base == null || edit.revision() > base.getKey())
-                            .map(Edit::fileName)
-                            .toList());
-                    Mask mask = node.scheduler()
-                            .runWork(
-                                    Scheduler.WorkClass.QUERY,
-                                    () -> removeRows(
-                                            base == null ? Mask.ALL_ROWS : base.getValue(), shard, deletedIds));
+                    Mask mask = advanceMask(
+                            base == null ? Map.entry(SnapshotKey.NO_EDIT, Mask.ALL_ROWS) : base,
+                            node.catalogClient().lookUp(snapshot::requireEdits),
+                            shard);
                     getMasks(name).put(snapshot.editRevision(), mask);
                     return mask;
                 }));
@@ -80,34 +77,50 @@ public final class DeletionMasks {
         return masks.computeIfAbsent(indexName, _ -> new ConcurrentSkipListMap<>());
     }
 
-    private static Mask removeRows(Mask base, ShardIndex shard, IdSet deletedIds) {
+    /** A new correction has all corrections resolved again, in the same pass over the ids. */
+    private Mask advanceMask(Map.Entry<Long, Mask> base, List<Edit> allEdits, ShardIndex shard) {
+        List<Edit> newEdits = allEdits.stream()
+                .filter(edit -> edit.revision() > base.getKey())
+                .toList();
+        IdSet deletedIds = edits.loadIds(newEdits.stream().map(Edit::fileName).toList());
+        Corrections corrections =
+                edits.loadCorrections(newEdits).isEmpty() ? Corrections.NONE : edits.loadCorrections(allEdits);
+        return node.scheduler()
+                .runWork(Scheduler.WorkClass.QUERY, () -> applyEdits(base.getValue(), shard, deletedIds, corrections));
+    }
+
+    private static Mask applyEdits(Mask base, ShardIndex shard, IdSet deletedIds, Corrections corrections) {
         int rowCount = shard.getRowCount();
+        CorrectedRows.Builder builder = new CorrectedRows.Builder();
         BitSet deletedRows = new BitSet();
         for (int firstRow = 0; firstRow < rowCount; firstRow += BLOCK_ROW_COUNT) {
             long[] ids = shard.getIds(firstRow, Math.min(BLOCK_ROW_COUNT, rowCount - firstRow));
             for (int index = 0; index < ids.length; index++) {
                 if (deletedIds.containsId(ids[index])) {
                     deletedRows.set(firstRow + index);
+                } else if (!corrections.isEmpty()) {
+                    corrections.resolveRow(ids[index], firstRow + index, builder);
                 }
             }
         }
+        CorrectedRows correctedRows = corrections.isEmpty() ? base.correctedRows : builder.buildRows();
         if (deletedRows.isEmpty()) {
-            return base;
+            return new Mask(base.deletedRows, base.liveRows, correctedRows);
         }
         deletedRows.or(base.deletedRows);
         BitSet liveRows = (BitSet) deletedRows.clone();
         liveRows.flip(0, rowCount);
-        return new Mask(deletedRows, new RowMask(liveRows, rowCount));
+        return new Mask(deletedRows, new RowMask(liveRows, rowCount), correctedRows);
     }
 
     /**
-     * The deletions of one shard.
+     * The edits of one shard.
      *
      * @param deletedRows row indexes, which the caller must not modify
      * @param liveRows null if no row is deleted
      */
-    public record Mask(BitSet deletedRows, @Nullable RowMask liveRows) {
-        static final Mask ALL_ROWS = new Mask(new BitSet(), null);
+    public record Mask(BitSet deletedRows, @Nullable RowMask liveRows, CorrectedRows correctedRows) {
+        static final Mask ALL_ROWS = new Mask(new BitSet(), null, CorrectedRows.NONE);
     }
 
     private record Key(String indexName, long editRevision) {}

@@ -8,8 +8,10 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.ChunkCorrection;
 import org.gngtree.cluster.catalog.ChunkDeletion;
 import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.BlobTransfer;
@@ -23,7 +25,7 @@ public final class EditCache {
 
     private final NodeContext node;
     private final BlobTransfer transfer;
-    private final Memoizer<String, IdSet> idsByFileName = new Memoizer<>();
+    private final Memoizer<String, Contents> contentsByFileName = new Memoizer<>();
 
     public EditCache(NodeContext node, BlobTransfer transfer) {
         this.node = node;
@@ -32,7 +34,29 @@ public final class EditCache {
 
     /** Returns the ids that the edit files {@code fileNames} delete. */
     public IdSet loadIds(List<String> fileNames) {
-        return IdSet.uniteSets(loadFiles(fileNames));
+        return IdSet.uniteSets(
+                loadFiles(fileNames).stream().map(Contents::deletedIds).toList());
+    }
+
+    /** Returns the corrections of {@code edits}, which are consecutive. They apply to the values of a version from before the first. */
+    public Corrections loadCorrections(List<Edit> edits) {
+        return concatenateCorrections(edits.stream()
+                .filter(edit -> edit.corrected() != null && edit.corrected().chunkHash() != 0)
+                .map(Edit::fileName)
+                .toList());
+    }
+
+    /** Returns the corrections that the column file of {@code chunk} lacks. They are valid for no other chunk. */
+    public Corrections loadCorrections(Chunk chunk) {
+        return concatenateCorrections(
+                chunk.corrections().stream().map(ChunkCorrection::editFileName).toList());
+    }
+
+    private Corrections concatenateCorrections(List<String> fileNames) {
+        return fileNames.isEmpty()
+                ? Corrections.NONE
+                : Corrections.concatenateAll(
+                        loadFiles(fileNames).stream().map(Contents::corrections).toList());
     }
 
     /** Returns the ids of the rows that the {@link Chunk#deletions} of {@code chunk} hide, ascending. */
@@ -41,7 +65,8 @@ public final class EditCache {
                         .map(ChunkDeletion::editFileName)
                         .toList())
                 .stream()
-                .flatMapToLong(ids -> Arrays.stream(ids.listIds(chunk.firstId(), chunk.getLastId())))
+                .flatMapToLong(
+                        contents -> Arrays.stream(contents.deletedIds.listIds(chunk.firstId(), chunk.getLastId())))
                 .sorted()
                 .toArray();
     }
@@ -64,12 +89,12 @@ public final class EditCache {
                 .filter(edit -> edit.releaseId() == null)
                 .map(Edit::fileName)
                 .collect(Collectors.toSet());
-        idsByFileName.removeKeys(name -> !usedNames.contains(name));
+        contentsByFileName.removeKeys(name -> !usedNames.contains(name));
     }
 
-    private List<IdSet> loadFiles(List<String> fileNames) {
-        List<IdSet> cached = fileNames.stream()
-                .flatMap(name -> idsByFileName.findValue(name).stream())
+    private List<Contents> loadFiles(List<String> fileNames) {
+        List<Contents> cached = fileNames.stream()
+                .flatMap(name -> contentsByFileName.findValue(name).stream())
                 .toList();
         return cached.size() == fileNames.size()
                 ? cached
@@ -77,10 +102,16 @@ public final class EditCache {
                         .mapParallel(
                                 fileNames,
                                 FETCH_CONCURRENCY,
-                                name -> idsByFileName.getValue(name, () -> fetchIds(name)));
+                                name -> contentsByFileName.getValue(name, () -> fetchContents(name)));
     }
 
-    private IdSet fetchIds(String name) {
+    private Contents fetchContents(String name) {
+        List<EditSection> sections = fetchSections(name);
+        return new Contents(EditFile.uniteDeletedIds(sections), Corrections.fromSections(sections));
+    }
+
+    /** Reads the listed file {@code name} without keeping it. */
+    public List<EditSection> fetchSections(String name) {
         Blob blob = node.catalogClient().lookUp(catalog -> {
             Blob listed = catalog.blobs().get(name);
             if (listed == null) {
@@ -89,6 +120,8 @@ public final class EditCache {
             }
             return listed;
         });
-        return new EditFile(name, transfer.loadBytes(blob)).decodeIds();
+        return new EditFile(name, transfer.loadBytes(blob)).decodeSections();
     }
+
+    private record Contents(IdSet deletedIds, Corrections corrections) {}
 }

@@ -1,50 +1,138 @@
 package org.gngtree.cluster.edit;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.AttributeType;
+import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.Checksums;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.io.SectionWriter;
 import org.gngtree.core.kernel.Hashes;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The immutable file of one edit: the header, and a frame with the {@link IdSet} of the deleted rows. It holds no value of a row, so it
- * can outlive their erasure. Another kind of edit adds a format version with further frames.
- */
+/** The immutable file of one {@link Edit}: the header, and one frame with its sections in the order of their commits. */
 public record EditFile(String name, byte[] contents) {
     private static final String FORMAT_NAME = "edit";
-    private static final int VERSION_DELETED_IDS = 1;
+    private static final int VERSION_SECTIONS = 2;
 
-    /** Encodes the file of import {@code ownerId} for the dataset with {@code datasetKey}; see {@link BlobNames#getEditName}. */
-    public static EditFile encodeIds(long ownerId, String datasetKey, IdSet deletedIds) {
-        byte[] frame = deletedIds.toBytes();
-        long contentHash = Hashes.combine(frame.length, Checksums.computeCrc(frame, 0, frame.length));
-        String name = BlobNames.getEditName(ownerId, datasetKey, contentHash);
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
+    /** Stands for the column count of a deletion. */
+    private static final int DELETION_MARKER = -1;
+
+    /**
+     * Encodes the file of import {@code ownerId} for the dataset with {@code datasetKey}; see {@link BlobNames#getEditName}. A section is
+     * int64 origin, int64 revision, its ids, and int8 column count. A correction continues with its pending ids, and per column with the key,
+     * uint8 type, uint8 presence and the value as text. Ids follow their int32 size; all has the form of {@link DataOutputStream}.
+     */
+    public static EditFile encodeSections(long ownerId, String datasetKey, List<EditSection> sections) {
         try {
+            ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+            for (EditSection section : sections) {
+                writeSection(new DataOutputStream(buffer), section);
+            }
+            byte[] frame = buffer.toByteArray();
+            boolean hasValues = sections.stream()
+                    .anyMatch(section -> section.correction() != null
+                            && !section.correction().values().isEmpty());
+            String name = BlobNames.getEditName(
+                    ownerId,
+                    hasValues,
+                    datasetKey,
+                    Hashes.combine(frame.length, Checksums.computeCrc(frame, 0, frame.length)));
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
             new SectionWriter(output, createHeader(name)).writeFrame(frame);
+            return new EditFile(name, output.toByteArray());
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
-        return new EditFile(name, output.toByteArray());
     }
 
-    public IdSet decodeIds() {
+    /** Returns the ids that {@code sections} delete. */
+    public static IdSet uniteDeletedIds(List<EditSection> sections) {
+        return IdSet.uniteSets(sections.stream()
+                .filter(section -> section.correction() == null)
+                .map(EditSection::ids)
+                .toList());
+    }
+
+    public List<EditSection> decodeSections() {
         try {
             SectionReader reader = new SectionReader(new ArrayByteSource(contents), createHeader(name));
-            byte[] frame = reader.readFrame();
+            DataInputStream input = new DataInputStream(new ByteArrayInputStream(reader.readFrame()));
             reader.checkEndOfFile();
-            return IdSet.fromBytes(frame);
+            List<EditSection> sections = new ArrayList<>();
+            while (input.available() > 0) {
+                sections.add(
+                        new EditSection(input.readLong(), input.readLong(), readIds(input), readCorrection(input)));
+            }
+            return sections;
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
+    }
+
+    private static void writeSection(DataOutputStream output, EditSection section) throws IOException {
+        output.writeLong(section.originId());
+        output.writeLong(section.revision());
+        writeIds(output, section.ids());
+        EditSection.Correction correction = section.correction();
+        output.writeByte(
+                correction == null ? DELETION_MARKER : correction.values().size());
+        if (correction != null) {
+            writeIds(output, correction.pendingIds());
+            for (Map.Entry<String, AttributeColumn> column : correction.values().entrySet()) {
+                Object value = column.getValue().getValue(0);
+                output.writeUTF(column.getKey());
+                output.writeByte(column.getValue().type().toCode());
+                output.writeBoolean(value != null);
+                output.writeUTF(Objects.toString(value, ""));
+            }
+        }
+    }
+
+    private static EditSection.@Nullable Correction readCorrection(DataInputStream input) throws IOException {
+        int columnCount = input.readByte();
+        if (columnCount == DELETION_MARKER) {
+            return null;
+        }
+        IdSet pendingIds = readIds(input);
+        SortedMap<String, AttributeColumn> values = new TreeMap<>();
+        for (int index = 0; index < columnCount; index++) {
+            String key = input.readUTF();
+            ColumnBuilder value = new ColumnBuilder(AttributeType.fromCode(input.readByte()));
+            boolean isPresent = input.readBoolean();
+            String text = input.readUTF();
+            value.addValue(isPresent ? text : null);
+            values.put(key, value.buildColumn());
+        }
+        return new EditSection.Correction(pendingIds, values);
+    }
+
+    private static void writeIds(DataOutputStream output, IdSet ids) throws IOException {
+        byte[] bytes = ids.toBytes();
+        output.writeInt(bytes.length);
+        output.write(bytes);
+    }
+
+    private static IdSet readIds(DataInputStream input) throws IOException {
+        return IdSet.fromBytes(input.readNBytes(input.readInt()));
     }
 
     private static FileHeader createHeader(String name) {
-        return new FileHeader(FORMAT_NAME, VERSION_DELETED_IDS, name);
+        return new FileHeader(FORMAT_NAME, VERSION_SECTIONS, name);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.core.data.Buffers;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -58,6 +59,26 @@ public final class IdSet {
         }
         union.values().forEach(RoaringBitmap::runOptimize);
         return new IdSet(union);
+    }
+
+    public boolean isEmpty() {
+        return segments.length == 0;
+    }
+
+    public long getMinId() {
+        return minId;
+    }
+
+    public long getMaxId() {
+        return maxId;
+    }
+
+    /** Returns the ids within the ranges of {@code chunks}. */
+    public IdSet selectChunks(List<Chunk> chunks) {
+        return uniteSets(chunks.stream()
+                .filter(chunk -> chunk.firstId() <= maxId && chunk.getLastId() >= minId)
+                .map(chunk -> fromIds(listIds(chunk.firstId(), chunk.getLastId())))
+                .toList());
     }
 
     public boolean containsId(long id) {

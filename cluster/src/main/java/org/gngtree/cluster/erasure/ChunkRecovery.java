@@ -18,6 +18,8 @@ import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.edit.EditFile;
+import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanService;
@@ -55,8 +57,9 @@ final class ChunkRecovery {
     /** Returns a task for each of {@code lostChunks} that has an orphaned successor, or whose ids are all deleted. */
     List<Compactor.Task> planTasks(Catalog catalog, Dataset dataset, List<Chunk> lostChunks) {
         OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
+        List<EditSection> sections = orphaned.loadSections(orphaned.listNames(BlobKind.EDIT));
         IdSet deletedIds = IdSet.uniteSets(List.of(
-                orphaned.loadIds(orphaned.listNames(BlobKind.EDIT)),
+                EditFile.uniteDeletedIds(sections),
                 edits.loadIds(dataset.input().edits().edits().stream()
                         .map(Edit::fileName)
                         .toList())));
@@ -69,7 +72,14 @@ final class ChunkRecovery {
             if (!sources.isEmpty()
                     || deletedIds.listIds(chunk.firstId(), chunk.getLastId()).length
                             > chunk.getLastId() - chunk.firstId()) {
-                tasks.add(new Compactor.Task(new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT), sources));
+                tasks.add(new Compactor.Task(
+                        new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT),
+                        sources,
+                        sections.stream()
+                                .filter(section -> section.isFoldedInto(chunk))
+                                .mapToLong(EditSection::revision)
+                                .max()
+                                .orElse(SnapshotKey.NO_EDIT)));
             }
         }
         return tasks;

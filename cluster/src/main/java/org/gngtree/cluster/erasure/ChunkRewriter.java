@@ -17,10 +17,12 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.ChunkCorrection;
 import org.gngtree.cluster.catalog.ChunkDeletion;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.PartialChunks;
 import org.gngtree.cluster.column.RowCollector;
+import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
@@ -137,8 +139,15 @@ public final class ChunkRewriter {
             }
             ChunkIds ids = ChunkIds.fromIds(Arrays.copyOf(rows.getIds(), rows.getRowCount()));
             localFiles.add(writeRows(request, rows, ids));
-            if (chunk.labelBlobName() != null) {
-                localFiles.add(writeColumns(request, collector, ids));
+            Corrections corrections = edits.loadCorrections(chunk.selectRevision(request.erasable.revision()));
+            Map<String, AttributeColumn> values = node.scheduler()
+                    .runWork(
+                            Scheduler.WorkClass.BACKGROUND,
+                            () -> corrections
+                                    .resolveRows(rows.getRowCount(), rows::getId)
+                                    .applyTo(collector.buildColumns(), rows.getRowCount()));
+            if (!values.isEmpty()) {
+                localFiles.add(writeColumns(request, rows, ColumnSet.fromColumns(values), ids));
             }
             List<ChunkDeletion> laterDeletions = node.scheduler()
                     .runWork(
@@ -151,10 +160,11 @@ public final class ChunkRewriter {
                     localFiles.getFirst().name(),
                     rows.getId(0),
                     rows.getRowCount(),
-                    chunk.labelBlobName() == null ? null : localFiles.getLast().name(),
+                    values.isEmpty() ? null : localFiles.getLast().name(),
                     ids.hasGaps() ? ids.countAbsentIds() : null,
-                    chunk.omitsLabels(),
-                    laterDeletions);
+                    (values.isEmpty() || chunk.hasLabels()) ? null : Boolean.TRUE,
+                    laterDeletions,
+                    countLaterCorrections(request.erasable, rows));
             result = new Result(successor, List.of(), countRows(request, rows));
         }
         return new Result(
@@ -269,12 +279,30 @@ public final class ChunkRewriter {
         }
     }
 
-    private Blob writeColumns(Request request, RowCollector collector, ChunkIds ids) {
-        ColumnSet columns = node.scheduler()
-                .runWork(Scheduler.WorkClass.BACKGROUND, () -> ColumnSet.fromColumns(collector.buildColumns()));
+    /** Returns the corrections of {@code rows} that are not folded into their new column file. */
+    private List<ChunkCorrection> countLaterCorrections(InputReaders.ErasableChunk erasable, RowBlock rows) {
+        List<ChunkCorrection> later = new ArrayList<>();
+        for (ChunkCorrection correction : erasable.chunk().corrections()) {
+            if (correction.revision() > erasable.revision()) {
+                Corrections loaded = edits.loadCorrections(erasable.chunk().withEdits(List.of(), List.of(correction)));
+                int rowCount = node.scheduler()
+                        .runWork(
+                                Scheduler.WorkClass.BACKGROUND,
+                                () -> loaded.resolveRows(rows.getRowCount(), rows::getId)
+                                        .listRows()
+                                        .length);
+                if (rowCount > 0) {
+                    later.add(new ChunkCorrection(correction.revision(), correction.editFileName(), rowCount));
+                }
+            }
+        }
+        return later;
+    }
+
+    private Blob writeColumns(Request request, RowBlock rows, ColumnSet columns, ChunkIds ids) {
         try (TemporaryFile file = store.createTemporaryFile(columns.countBytes())) {
             return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                String name = request.createName(BlobKind.LABELS, collector.getRows(), columns.computeHash());
+                String name = request.createName(BlobKind.LABELS, rows, columns.computeHash());
                 ColumnFile.writeColumns(output, name, columns, ids);
                 return name;
             }));
@@ -335,7 +363,7 @@ public final class ChunkRewriter {
     /**
      * Asks for chunk {@code index} of the open import {@code ownerId}.
      *
-     * @param erasable has the deletions of the rows, and the kind of their column file
+     * @param erasable has the edits of the rows, and the kind of their column file
      * @param sources in id order
      * @param boundaryIds ascending; the chunk gets the ids from the first of them to below the last
      */

@@ -15,6 +15,7 @@ import org.gngtree.cluster.catalog.ErasureCommands;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.MergeCommands;
+import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Backoff;
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the chunks whose deleted rows nothing reads any longer, and the lost chunks that a compaction before a recovery has replaced.
+ * Replaces the chunks whose deleted rows or old values nothing reads any longer, and the lost chunks that a compaction before a recovery has replaced.
  * It also has small files merged. Runs on the leader, on one thread. See journal/erasure.md.
  */
 final class Compactor {
@@ -117,7 +118,8 @@ final class Compactor {
                                         erasable,
                                         erasable.countKeptRows() == 0
                                                 ? List.of()
-                                                : List.of(ChunkRewriter.Source.fromChunk(catalog, erasable))))
+                                                : List.of(ChunkRewriter.Source.fromChunk(catalog, erasable)),
+                                        SnapshotKey.NO_EDIT))
                                 .toList(),
                         false);
     }
@@ -143,7 +145,8 @@ final class Compactor {
                             ownerId,
                             dataset.name(),
                             results.stream().flatMap(Optional::stream).toList(),
-                            recoversChunks))
+                            recoversChunks,
+                            tasks.stream().mapToLong(Task::foldedRevision).max().orElseThrow()))
                     > 0;
         } catch (ApiException error) {
             leadership.commitCommand(new ImportCommands.AbortImport(ownerId));
@@ -187,6 +190,6 @@ final class Compactor {
                 .startDelay();
     }
 
-    /** {@code sources} is empty if no row remains. */
-    record Task(InputReaders.ErasableChunk erasable, List<ChunkRewriter.Source> sources) {}
+    /** {@code sources} is empty if no row remains. See {@link ErasureCommands.ReplaceChunks} for {@code foldedRevision}. */
+    record Task(InputReaders.ErasableChunk erasable, List<ChunkRewriter.Source> sources, long foldedRevision) {}
 }

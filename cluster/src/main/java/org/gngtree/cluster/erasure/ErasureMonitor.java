@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ErasureStatus;
-import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
@@ -96,7 +95,7 @@ public final class ErasureMonitor {
         InputReaders readers = new InputReaders(catalog, dataset);
         List<Build> blockingBuilds = readers.listBlockingBuilds();
         long compactingRowCount = readers.listErasableChunks().stream()
-                .mapToLong(erasable -> erasable.chunk().rowCount() - erasable.countKeptRows())
+                .mapToLong(InputReaders.ErasableChunk::countEditedRows)
                 .sum();
         SortedMap<String, UnlistedOwners> replies = pendingEdits.isEmpty() ? new TreeMap<>() : surveyNodes(catalog);
         Predicate<Long> isBlocking =
@@ -175,7 +174,7 @@ public final class ErasureMonitor {
         Catalog catalog = node.catalogClient().awaitRevision(revision);
         UnlistedOwners owners = new UnlistedOwners(new TreeSet<>(), new TreeSet<>());
         for (String name : store.listBlobFiles()) {
-            if (!BlobKind.EDIT.matchesName(name) && OrphanedFiles.findListedBlob(catalog, name) == null) {
+            if (!BlobNames.hasOnlyIds(name) && OrphanedFiles.findListedBlob(catalog, name) == null) {
                 (orphans.isMarked(name) ? owners.orphaned : owners.garbage).add(BlobNames.getOwnerId(name));
             }
         }

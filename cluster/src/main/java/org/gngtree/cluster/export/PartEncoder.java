@@ -1,12 +1,14 @@
 package org.gngtree.cluster.export;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.MemoryBudget;
@@ -14,6 +16,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnFile;
 import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.data.RowBlock;
@@ -68,15 +71,21 @@ public final class PartEncoder {
         byte[] rowFile = transfer.loadBytes(catalog.requireBlob(chunk.blobName()));
         String columnName = chunk.labelBlobName();
         byte[] columnFile = columnName == null ? new byte[0] : transfer.loadBytes(catalog.requireBlob(columnName));
+        Corrections corrections = edits.loadCorrections(chunk);
         return node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
             RowBlock rows = ChunkFile.open(new ArrayByteSource(rowFile), chunk.blobName())
                     .readRows(0, chunk.rowCount(), chunk.firstId());
             int[] liveRows = IntStream.range(0, chunk.rowCount())
                     .filter(row -> Arrays.binarySearch(deletedIds, rows.getId(row)) < 0)
                     .toArray();
-            ColumnSet columns = columnName == null
-                    ? null
-                    : new ColumnFile(new ArrayByteSource(columnFile), columnName).readColumns(0, chunk.rowCount());
+            Map<String, AttributeColumn> values = corrections.correctColumns(
+                    columnName == null
+                            ? Map.of()
+                            : new ColumnFile(new ArrayByteSource(columnFile), columnName)
+                                    .readColumns(0, chunk.rowCount())
+                                    .columns(),
+                    rows.getIds());
+            ColumnSet columns = values.isEmpty() ? null : ColumnSet.fromColumns(values);
             if (liveRows.length < chunk.rowCount()) {
                 IntStream.range(0, liveRows.length).forEach(row -> rows.copyRows(rows, liveRows[row], row, 1));
                 rows.clear();

@@ -15,7 +15,6 @@ import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
-import org.gngtree.cluster.deletion.DeletionService;
 import org.gngtree.cluster.deletion.EditCommitter;
 import org.gngtree.cluster.deletion.ReplacingImports;
 import org.gngtree.cluster.edit.DeletionMasks;
@@ -158,7 +157,7 @@ public final class ClusterNode {
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator, transfer, erasure);
 
         ColumnFileStore columnStore = new ColumnFileStore(node, store, replicator);
-        columnStore.registerHandlers();
+        columnStore.registerHandlers(edits);
         new ShardConverter(node, store, transfer, manifests).registerHandlers();
         new SurvivingRows(node, store, transfer, shards, conversions).registerHandlers();
         new ChunkRestorer(node, store, edits).registerHandlers();
@@ -173,7 +172,7 @@ public final class ClusterNode {
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
         adoption = new ClusterAdoption(node, log);
         queryCounters = new QueryCounters(self.name());
-        QueryService queries = new QueryService(node, catalogReader, manifests, rows.getInputRows());
+        QueryService queries = new QueryService(node, catalogReader, manifests, rows.getInputRows(), edits);
         EditCommitter editCommitter = new EditCommitter(node, store, replicator, edits);
         tokens = new NodeTokenApi(node, readLease);
         IngestServices ingest = IngestServices.create(
@@ -196,7 +195,7 @@ public final class ClusterNode {
                         versionLoader,
                         new TreeBrowser(node, catalogReader, manifests, shards),
                         edits),
-                new NodeDeletionApi(node, new DeletionService(node, editCommitter, orphanService), erasure.monitor()),
+                new NodeDeletionApi(node, editCommitter, orphanService, erasure.monitor()),
                 new NodeUpgradeApi(node),
                 new NodeBuildApi(node, readLease, profiler),
                 new NodeScheduleApi(node),

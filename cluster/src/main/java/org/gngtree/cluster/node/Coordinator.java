@@ -14,6 +14,7 @@ import org.gngtree.cluster.build.ManifestRebuilder;
 import org.gngtree.cluster.build.ShardRebuilder;
 import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
+import org.gngtree.cluster.edit.EditMerger;
 import org.gngtree.cluster.erasure.ErasureServices;
 import org.gngtree.cluster.ingest.ImportSupervisor;
 import org.gngtree.cluster.lease.EditAcknowledger;
@@ -241,6 +242,11 @@ final class Coordinator {
                     () -> leadership.commitCommand(new AgeHistory()));
         });
         new EditAcknowledger(node, leadership).start();
+        tasks.repeatWhile(
+                "Merging edits",
+                isCurrent,
+                EditMerger.INTERVAL,
+                new EditMerger(node, leadership, erasure.edits(), replicator)::mergeDatasets);
         erasure.startErasure(leadership, name -> repair.findMissingRows(name).isPresent());
         node.scheduler().startThread(() -> RevisionAnnouncer.announceRevisions(node, leadership));
         node.scheduler().startThread(new BuildQueue(buildServices, leadership, repair)::runBuilds);

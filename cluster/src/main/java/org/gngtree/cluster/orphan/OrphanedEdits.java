@@ -2,17 +2,20 @@ package org.gngtree.cluster.orphan;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.edit.EditFile;
-import org.gngtree.cluster.edit.IdSet;
+import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -72,18 +75,22 @@ public final class OrphanedEdits {
         return holdersByName.getOrDefault(name, List.of());
     }
 
-    /** Returns the ids that the edit files {@code names} delete. */
-    public IdSet loadIds(List<String> names) {
-        return IdSet.uniteSets(names.stream()
-                .map(name -> new Scatter<String, IdSet>(
+    /** Returns the sections of the edit files {@code names} in the order of their commits, each from the newest file that has it. */
+    public List<EditSection> loadSections(List<String> names) {
+        SortedMap<Long, List<EditSection>> sectionsByOrigin = new TreeMap<>();
+        names.stream()
+                .sorted(Comparator.comparingLong(BlobNames::getOwnerId))
+                .map(name -> new Scatter<String, List<EditSection>>(
                                 node.scheduler(),
                                 HedgePolicy.LARGE_QUERY,
                                 this::listHolders,
                                 (worker, _) ->
-                                        new EditFile(name, node.peers().callNode(worker, READ, name)).decodeIds())
+                                        new EditFile(name, node.peers().callNode(worker, READ, name)).decodeSections())
                         .describeItemsWith(Function.identity())
                         .collectReplies(List.of(name))
                         .getFirst())
-                .toList());
+                .forEach(sections -> sectionsByOrigin.putAll(
+                        sections.stream().collect(Collectors.groupingBy(EditSection::originId))));
+        return sectionsByOrigin.values().stream().flatMap(List::stream).toList();
     }
 }

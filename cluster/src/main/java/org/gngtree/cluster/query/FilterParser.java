@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
@@ -56,6 +59,32 @@ public final class FilterParser {
         if (filter != null) {
             new FilterParser(schema).checkNames(filter.json(), "filter", 0);
         }
+    }
+
+    /** Returns the new values of an update as one row, by column key. They have the forms of a filter's operands, or are null. */
+    public static SortedMap<String, AttributeColumn> parseValues(ColumnValues set, DatasetSchema schema) {
+        if (!set.json().isObject() || set.json().isEmpty()) {
+            throw createUnexpected(
+                    "set", set.json(), "an object with at least one column, such as {\"person\": \"p8\"}");
+        }
+        FilterParser parser = new FilterParser(schema);
+        SortedMap<String, AttributeColumn> values = new TreeMap<>();
+        for (Map.Entry<String, JsonNode> field : set.json().properties()) {
+            ColumnSelector column = parser.findColumn(field.getKey(), "set");
+            String path = "set." + shortenText(field.getKey());
+            ColumnBuilder value = new ColumnBuilder(column.type());
+            if (!field.getValue().isNull()) {
+                parser.addValue(field.getValue(), path, value);
+            } else if (column.equals(ColumnSelector.LABEL)) {
+                throw createUnexpected(path, field.getValue(), "a string, which may be empty");
+            } else {
+                value.addNull();
+            }
+            if (values.put(column.key(), value.buildColumn()) != null) {
+                throw createInvalid("set names '" + shortenText(column.key()) + "' twice");
+            }
+        }
+        return values;
     }
 
     private void checkNames(JsonNode json, String path, int depth) {

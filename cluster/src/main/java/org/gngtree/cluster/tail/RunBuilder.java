@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.column.RowCollector;
+import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Deadline;
@@ -109,10 +110,12 @@ final class RunBuilder {
                 source,
                 transfer.loadBytes(source.rowFile()),
                 source.columnFile() == null ? null : transfer.loadBytes(source.columnFile()),
-                edits.listDeletedIds(source.chunk()));
+                edits.listDeletedIds(source.chunk()),
+                edits.loadCorrections(source.chunk()));
     }
 
-    private record Contents(Source source, byte[] rowBytes, byte @Nullable [] columnBytes, long[] deletedIds) {
+    private record Contents(
+            Source source, byte[] rowBytes, byte @Nullable [] columnBytes, long[] deletedIds, Corrections corrections) {
         void copyLiveRows(IdRange range, RowCollector destination) throws IOException {
             Chunk chunk = source.chunk();
             RowBlock rows = ChunkFile.open(new ArrayByteSource(rowBytes), chunk.blobName())
@@ -125,13 +128,15 @@ final class RunBuilder {
             destination.addRows(
                     rows,
                     liveRows,
-                    columnBytes == null
-                            ? Map.of()
-                            : new ColumnFile(
-                                            new ArrayByteSource(columnBytes),
-                                            Objects.requireNonNull(chunk.labelBlobName()))
-                                    .readColumns(0, chunk.rowCount())
-                                    .columns(),
+                    corrections.correctColumns(
+                            columnBytes == null
+                                    ? Map.of()
+                                    : new ColumnFile(
+                                                    new ArrayByteSource(columnBytes),
+                                                    Objects.requireNonNull(chunk.labelBlobName()))
+                                            .readColumns(0, chunk.rowCount())
+                                            .columns(),
+                            rows.getIds()),
                     liveRows);
         }
     }

@@ -60,7 +60,7 @@ final class TailCache {
     Selection selectRows(DatasetId dataset, long editRevision, Segment segment) {
         CachedSegment cached = getSegment(new Key(dataset, segment.index()));
         Scope scope = new Scope(dataset, editRevision, segment);
-        Selection selection = collectRows(scope, listRuns(cached, editRevision), false);
+        Selection selection = collectRows(scope, listCurrentRuns(cached, scope), false);
         if (selection.firstMissingId != null && !segment.sources().isEmpty()) {
             selection = Tasks.runWithPermit(cached.loadPermit, () -> loadRows(scope, cached));
         }
@@ -93,7 +93,7 @@ final class TailCache {
     }
 
     private Selection loadRows(Scope scope, CachedSegment cached) {
-        Selection selection = collectRows(scope, listRuns(cached, scope.editRevision), true);
+        Selection selection = collectRows(scope, listCurrentRuns(cached, scope), true);
         if (selection.firstMissingId != null && scope.hasSources(scope.segment.findFirstId())) {
             // The cached runs stem from a later snapshot, which lacks a removed file.
             selection = collectRows(scope, List.of(), true);
@@ -148,21 +148,31 @@ final class TailCache {
                 .reduce(segment.findLastId(), Math::min);
     }
 
+    /** A run whose rows were corrected since is loaded again, because the edit file may no longer have the values. */
+    private List<TailRun> listCurrentRuns(CachedSegment cached, Scope scope) {
+        return listRuns(cached, scope.editRevision).stream()
+                .filter(run -> run.getEditRevision() == scope.editRevision
+                        || listEdits(scope, run.getEditRevision()).stream()
+                                .noneMatch(edit -> edit.correctsRange(
+                                        run.getRange().firstId(), run.getRange().lastId())))
+                .toList();
+    }
+
     private IdSet loadDeletedIds(Scope scope, long baseRevision) {
-        return edits.loadIds(node
-                .catalogClient()
+        return edits.loadIds(
+                listEdits(scope, baseRevision).stream().map(Edit::fileName).toList());
+    }
+
+    private List<Edit> listEdits(Scope scope, long baseRevision) {
+        return node.catalogClient()
                 .lookUp(catalog -> scope.dataset
                         .findDataset(catalog)
                         .map(dataset -> dataset.input().edits())
-                        .filter(known -> known.findLastRevision() >= scope.editRevision)
                         .orElseThrow(() -> new ApiException(
                                 ErrorCode.UNAVAILABLE,
                                 "the search needs the edit of revision " + scope.editRevision
                                         + ", which the worker's catalog lacks"))
-                        .listEdits(baseRevision, scope.editRevision))
-                .stream()
-                .map(Edit::fileName)
-                .toList());
+                        .requireEdits(baseRevision, scope.editRevision));
     }
 
     /** Merges from the first run on that is not much larger than the later ones, or of which most rows are no longer needed. */

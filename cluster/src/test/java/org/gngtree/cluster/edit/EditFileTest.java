@@ -27,9 +27,9 @@ class EditFileTest {
         NavigableSet<Long> expected = new TreeSet<>();
         LongStream.concat(Arrays.stream(scatteredIds), Arrays.stream(runIds)).forEach(expected::add);
 
-        IdSet ids = EditFile.encodeIds(
-                        7, "0", IdSet.uniteSets(List.of(IdSet.fromIds(scatteredIds), IdSet.fromIds(runIds))))
-                .decodeIds();
+        IdSet ids = EditFile.uniteDeletedIds(
+                encodeDeletion(IdSet.uniteSets(List.of(IdSet.fromIds(scatteredIds), IdSet.fromIds(runIds))))
+                        .decodeSections());
 
         assertThat(ids.countIds()).isEqualTo(expected.size());
         for (long center : new long[] {0, 70_000, 1L << 31, 1L << 32, EPOCH_START + 2900}) {
@@ -42,10 +42,10 @@ class EditFileTest {
 
     @Test
     void damagedFileIsRefused() {
-        EditFile file = EditFile.encodeIds(7, "0", IdSet.fromIds(1, 5));
+        EditFile file = encodeDeletion(IdSet.fromIds(1, 5));
         file.contents()[file.contents().length - 6] ^= 1;
 
-        assertThatThrownBy(file::decodeIds).hasMessageContaining("checksum");
+        assertThatThrownBy(file::decodeSections).hasMessageContaining("checksum");
     }
 
     @Test
@@ -55,5 +55,9 @@ class EditFileTest {
 
         assertThat(LongStream.range(0, 12).filter(new LiveRows(chunks, IdSet.fromIds(4, 9))::containsId))
                 .containsExactly(2L, 3L, 5L, 8L);
+    }
+
+    private static EditFile encodeDeletion(IdSet ids) {
+        return EditFile.encodeSections(7, "0", List.of(new EditSection(7, 0, ids, null)));
     }
 }

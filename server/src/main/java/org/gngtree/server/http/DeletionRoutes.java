@@ -3,6 +3,7 @@ package org.gngtree.server.http;
 import java.util.List;
 import org.gngtree.api.DeletionApi;
 import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.UpdateRequest;
 
 /** Maps a route to each method of {@link DeletionApi}. */
 final class DeletionRoutes {
@@ -20,6 +21,15 @@ final class DeletionRoutes {
                                 "GET /v1/datasets/{name}/deletions/{revision}",
                                 request -> api.getDeletion(request.getString("name"), request.getLong("revision")))
                         .withImportRole(),
+                Route.createAccepted(
+                        "POST /v1/datasets/{name}/updates",
+                        request -> api.submitUpdate(
+                                request.getString("name"),
+                                request.readJson(UpdateRequest.class),
+                                request.getIdempotencyKey())),
+                Route.createJson(
+                        "GET /v1/datasets/{name}/updates/{revision}",
+                        request -> api.getUpdate(request.getString("name"), request.getLong("revision"))),
                 Route.createJson(
                         "GET /v1/datasets/{name}/erasure", request -> api.getErasureStatus(request.getString("name"))),
                 Route.createJson(

@@ -73,6 +73,8 @@ class ApiRoutesTest {
             DELETE /v1/datasets/d/exports/4 | '' | 204 | endExport["d",4]
             POST /v1/datasets/d/restores | abc | 200 | beginRestore["d","3 bytes","key"]
             PUT /v1/datasets/d/restores/4/parts/2 | abc | 204 | uploadRestorePart["d",4,2,"3 bytes"]
+            POST /v1/datasets/d/updates | {"filter":{"a":{"eq":1}},"set":{"a":null}} | 202 | submitUpdate["d",{"filter":{"a":{"eq":1}},"set":{"a":null}},"key"]
+            GET /v1/datasets/d/updates/4 | '' | 200 | getUpdate["d",4]
             GET /v1/datasets/d/erasure | '' | 200 | getErasureStatus["d"]
             POST /v1/datasets/d/recover-deletions?apply=true | '' | 200 | recoverDeletions["d",true,"key"]
             PUT /v1/datasets/d/pins/2 | '' | 200 | pinVersion["d",2,"key"]

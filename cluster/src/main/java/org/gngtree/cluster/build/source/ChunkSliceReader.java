@@ -31,10 +31,11 @@ record ChunkSliceReader(
         if (selector != null) {
             consumer = selectLostRows(selector, checksums::add, consumer);
         }
-        if (!input.columns().isEmpty() && chunk.labelBlobName() != null) {
+        if (!input.columns().isEmpty() && chunk.hasValues()) {
             PayloadBuffer payloads = new PayloadBuffer(readIds());
             long attributeChecksum = new ChunkColumnService(files.node())
                     .attachPayloads(input.buildId(), chunk, input.columns(), payloads.getRows());
+            attributeChecksum += files.correctPayloads(files.edits().loadCorrections(chunk), payloads.getRows(), input);
             checksums.add(new InputChecksum(0, 0, selector == null ? attributeChecksum : 0));
             consumer = payloads.attachBefore(consumer);
         }

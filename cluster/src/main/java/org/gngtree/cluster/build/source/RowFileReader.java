@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.query.cache.ShardCache;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
@@ -63,7 +64,7 @@ final class RowFileReader implements PartitionReader {
                 checksums.add(chunks.sumRows(block));
                 visitor.accept(block);
             });
-            checksums.add(new InputChecksum(0, 0, computeAttributeChecksum()));
+            checksums.add(new InputChecksum(0, 0, computeAttributeChecksum() + computeCorrectionChecksum()));
         });
         return checksums.stream().reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
     }
@@ -74,7 +75,7 @@ final class RowFileReader implements PartitionReader {
             int firstRow = block.getRowCount() - rowIndexes.length;
             RowBlock payloads =
                     new PayloadBuffer(Arrays.copyOfRange(block.getIds(), firstRow, block.getRowCount())).getRows();
-            reportFailure(() -> loadPayloads(locateRows(rowIndexes), payloads));
+            reportFailure(() -> loadCorrectedPayloads(locateRows(rowIndexes), payloads));
             files.node().scheduler().runWork(WORK_CLASS, () -> {
                 block.copyPayloads(payloads, 0, firstRow, rowIndexes.length);
                 return true;
@@ -184,10 +185,40 @@ final class RowFileReader implements PartitionReader {
                 : checksum - loadPayloads(rows, new PayloadBuffer(loadIds(rows).ids).getRows());
     }
 
+    /** Returns what the corrections of live rows add to {@link #computeAttributeChecksum}. */
+    private long computeCorrectionChecksum() {
+        Corrections corrections = files.edits().loadCorrections(version.laterEdits());
+        if (corrections.isEmpty() || !hasPayloads()) {
+            return 0;
+        }
+        Selection live = selectLiveRows();
+        int[] indexes = files.node()
+                .scheduler()
+                .runWork(
+                        Scheduler.WorkClass.BACKGROUND,
+                        () -> corrections
+                                .resolveRows(live.ids.length, index -> live.ids[index])
+                                .listRows());
+        return indexes.length == 0
+                ? 0
+                : loadCorrectedPayloads(
+                        Arrays.stream(indexes).map(index -> live.rows[index]).toArray(),
+                        new PayloadBuffer(Arrays.stream(indexes)
+                                        .mapToLong(index -> live.ids[index])
+                                        .toArray())
+                                .getRows());
+    }
+
+    /** Returns what the corrections add to the checksum of the attributes. */
+    private long loadCorrectedPayloads(int[] rows, RowBlock destination) {
+        loadPayloads(rows, destination);
+        return files.correctPayloads(files.edits().loadCorrections(version.laterEdits()), destination, input);
+    }
+
     private void streamWithPayloads(Selection selection, Consumer<RowBlock> visitor) {
         if (hasPayloads()) {
             PayloadBuffer payloads = new PayloadBuffer(selection.ids);
-            loadPayloads(selection.rows, payloads.getRows());
+            loadCorrectedPayloads(selection.rows, payloads.getRows());
             streamValues(selection, 0, payloads.attachBefore(visitor));
         } else {
             streamValues(selection, 0, visitor);

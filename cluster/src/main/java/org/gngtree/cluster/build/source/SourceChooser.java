@@ -62,7 +62,7 @@ public final class SourceChooser {
         List<Chunk> chunks = SourceVersion.listIndexedChunks(catalog, build.id(), source.id());
         long rowCount = source.specification().rowCount();
         long liveRowCount = chunks.stream().mapToLong(Chunk::countLiveRows).sum();
-        boolean hasPayloads = chunks.stream().anyMatch(chunk -> chunk.labelBlobName() != null);
+        boolean hasPayloads = chunks.stream().anyMatch(Chunk::hasValues);
         // The column files are in id order, so each row file would need a part of every one of them.
         if (liveRowCount == 0
                 || SourcePlan.isMostlyLost(rowCount - liveRowCount, rowCount)

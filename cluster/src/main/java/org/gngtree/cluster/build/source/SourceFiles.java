@@ -1,11 +1,24 @@
 package org.gngtree.cluster.build.source;
 
+import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.cache.ShardCache;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.core.data.RowBlock;
 
 /** A node's access to the files that builds read. */
 public record SourceFiles(
-        NodeContext node, BlobStore store, EditCache edits, ManifestCache manifests, ShardCache shards) {}
+        NodeContext node, BlobStore store, EditCache edits, ManifestCache manifests, ShardCache shards) {
+    /** Applies {@code corrections} to the payloads of {@code rows}, and returns the change of their attribute checksum. */
+    long correctPayloads(Corrections corrections, RowBlock rows, SourceInput input) {
+        return corrections.isEmpty()
+                ? 0
+                : node.scheduler()
+                        .runWork(
+                                Scheduler.WorkClass.BACKGROUND,
+                                () -> corrections.correctPayloads(rows, input.columns()));
+    }
+}

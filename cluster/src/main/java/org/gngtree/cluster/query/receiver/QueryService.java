@@ -28,6 +28,7 @@ import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.column.AnswerColumns;
 import org.gngtree.cluster.column.ColumnLookup;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.query.FilterParser;
@@ -78,12 +79,17 @@ public final class QueryService {
     /** The high half distinguishes the nodes. A collision can only delay a hedge, or cause a hedge or a failover. */
     private final AtomicLong nextRequestId;
 
-    public QueryService(NodeContext node, CatalogReader catalogReader, ManifestCache manifests, InputRows inputRows) {
+    public QueryService(
+            NodeContext node,
+            CatalogReader catalogReader,
+            ManifestCache manifests,
+            InputRows inputRows,
+            EditCache edits) {
         this.node = node;
         this.nextRequestId = new AtomicLong((long) node.getName().hashCode() << Integer.SIZE);
         this.catalogReader = catalogReader;
         this.manifests = manifests;
-        this.columns = new ColumnLookup(node, WorkerLatencies.BASE_HEDGE);
+        this.columns = new ColumnLookup(node, WorkerLatencies.BASE_HEDGE, edits);
         this.routes = new SearchRoutes(node, inputRows);
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
         this.tailPlanner = new TailPlanner(node, routes.getWorkerLatencies());

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.SearchRequest;
 import org.gngtree.cluster.query.cache.ShardCache;
@@ -16,7 +18,6 @@ import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.frames.ShardAttributes;
 import org.gngtree.core.search.RowMask;
 import org.gngtree.core.shard.ShardIndex;
-import org.jspecify.annotations.Nullable;
 
 /** Evaluates filters on the frames of this worker's shards, once for all batches of a request. Thread-safe. */
 final class FilterMasks {
@@ -24,7 +25,10 @@ final class FilterMasks {
     private final MaskCache cache;
     private final Memoizer<MaskCache.Key, RowMask> computations = new Memoizer<>();
 
-    FilterMasks(NodeContext node) {
+    private final DeletionMasks deletionMasks;
+
+    FilterMasks(NodeContext node, DeletionMasks deletionMasks) {
+        this.deletionMasks = deletionMasks;
         this.node = node;
         this.cache = new MaskCache(node.memory(), node.scheduler());
     }
@@ -69,7 +73,7 @@ final class FilterMasks {
                                 () -> cache.findMask(key)
                                         .orElseGet(() -> cache.addMask(
                                                 key,
-                                                computeMask(request.filter(), lease, liveRows.get(lease.getShard())))));
+                                                computeMask(request, BlobNames.getIndex(key.indexName()), lease))));
                     });
             for (int index = 0; index < entries.size(); index++) {
                 masks.put(entries.get(index).getValue().getShard(), loaded.get(index));
@@ -78,7 +82,10 @@ final class FilterMasks {
         });
     }
 
-    private RowMask computeMask(RowFilter filter, ShardCache.Lease lease, @Nullable RowMask liveRows) {
+    private RowMask computeMask(SearchRequest request, int shardIndex, ShardCache.Lease lease) {
+        RowFilter filter = request.filter();
+        DeletionMasks.Mask edits = deletionMasks.loadMask(request.snapshot(), shardIndex, lease.getShard());
+        RowMask liveRows = edits.liveRows();
         ShardAttributes attributes = new ShardAttributes(lease.getShard(), lease::loadColumn);
         try {
             attributes.loadColumns(filter.listColumns());
@@ -86,7 +93,8 @@ final class FilterMasks {
             throw new UncheckedIOException(error);
         }
         return node.scheduler().runWork(Scheduler.WorkClass.MERGE, () -> {
-            RowMask matches = new RowMask(filter.selectRows(attributes), attributes.countRows());
+            RowMask matches =
+                    new RowMask(filter.selectRows(edits.correctedRows().applyTo(attributes)), attributes.countRows());
             return liveRows == null ? matches : matches.intersectWith(liveRows);
         });
     }

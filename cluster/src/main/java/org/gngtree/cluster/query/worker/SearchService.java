@@ -69,7 +69,8 @@ public final class SearchService {
         this.node = node;
         this.store = store;
         this.edits = edits;
-        services = new WorkerSearch.Services(node, shards, rowServices, deletionMasks, new FilterMasks(node));
+        services = new WorkerSearch.Services(
+                node, shards, rowServices, deletionMasks, new FilterMasks(node, deletionMasks));
         scanners = new BatchScanners(node.searchScheduler(), node.scheduler().getCoreCount());
         admission = new ReplyAdmission(node.memory(), node.rpc());
     }

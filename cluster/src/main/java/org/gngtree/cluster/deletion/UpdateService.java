@@ -1,0 +1,87 @@
+package org.gngtree.cluster.deletion;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Function;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ColumnValues;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Filter;
+import org.gngtree.api.Update;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.SnapshotChunks;
+import org.gngtree.cluster.edit.EditSection;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.FilterParser;
+import org.gngtree.cluster.storage.LostEdits;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.ColumnSet;
+
+/** Serves the requests that correct labels and attributes. Runs on any node. Thread-safe. See journal/corrections.md. */
+public final class UpdateService {
+    private final NodeContext node;
+    private final EditCommitter committer;
+
+    public UpdateService(NodeContext node, EditCommitter committer) {
+        this.node = node;
+        this.committer = committer;
+    }
+
+    /** Returns the result of a dry run. */
+    public Update countRows(String dataset, Filter filter, ColumnValues values) {
+        Catalog catalog = node.catalogClient().readLatest();
+        return new Update(
+                dataset,
+                catalog.getDatasetRevision(dataset),
+                createPlanner(dataset, filter, values).apply(catalog).countRows(),
+                Deletion.State.DRY_RUN);
+    }
+
+    /** Commits one correction per idempotency {@code key}, and waits briefly for its acknowledgement. */
+    public Update updateRows(String dataset, Filter filter, ColumnValues values, String key, ClientRequest request) {
+        long revision = committer.commitEdit(dataset, key, request, createPlanner(dataset, filter, values));
+        return new Update(
+                dataset,
+                revision,
+                committer.countRows(node.getCatalog(), dataset, revision, true),
+                committer.awaitEdit(dataset, revision));
+    }
+
+    public Update describeUpdate(String dataset, long revision) {
+        Catalog catalog = node.catalogClient().readLatest();
+        Deletion.State state = EditCommitter.findState(catalog, dataset, revision);
+        return new Update(dataset, revision, committer.countRows(catalog, dataset, revision, true), state);
+    }
+
+    private Function<Catalog, EditCommitter.Plan> createPlanner(String dataset, Filter filter, ColumnValues set) {
+        RowSelector selector =
+                FilterSelector.createConditional(committer.matcher, filter, "an update needs a condition");
+        return catalog -> {
+            // The values of a lost correction would otherwise be repeated on top of these.
+            new LostEdits(catalog).checkReadable(catalog, dataset);
+            Dataset current = catalog.requireDataset(dataset);
+            SortedMap<String, AttributeColumn> values = FilterParser.parseValues(set, current.getSchema());
+            List<RowMatcher.Selection> selections = selector.selectRows(
+                    catalog, current, SnapshotChunks.selectRetained(current).listChunks());
+            if (values.containsKey(ColumnSet.LABEL_NAME)
+                    && selections.stream()
+                            .anyMatch(selection -> !selection.chunk().hasLabels()
+                                    && !committer
+                                            .matcher
+                                            .selectLiveRows(List.of(selection))
+                                            .isEmpty())) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST,
+                        "set has 'label', but the filter matches rows that were imported without labels");
+            }
+            List<RowMatcher.LiveMatch> matches = committer.matcher.selectLiveRows(selections);
+            return new EditCommitter.Plan(
+                    matches,
+                    List.of(new EditSection.Correction(
+                            EditCommitter.Plan.createDeletion(matches).uniteIds(), values)));
+        };
+    }
+}

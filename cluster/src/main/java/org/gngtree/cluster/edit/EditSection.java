@@ -1,0 +1,48 @@
+package org.gngtree.cluster.edit;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.core.attributes.AttributeColumn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One deletion or correction in an {@link EditFile}.
+ *
+ * @param originId the owner of the file that first had it. Corrections that overlap were committed in this order
+ * @param revision 0 in that first file, which is written before the commit
+ * @param ids all rows that it has deleted or corrected
+ * @param correction null for a deletion
+ */
+public record EditSection(
+        long originId, long revision, IdSet ids, @Nullable Correction correction) {
+    /** Returns whether this is a correction of rows of {@code chunk} whose values have left the file. */
+    public boolean isFoldedInto(Chunk chunk) {
+        return correction != null
+                && ids.selectChunks(List.of(chunk)).countIds()
+                        > correction.pendingIds.selectChunks(List.of(chunk)).countIds();
+    }
+
+    /** Returns the section as part of a rewritten file of {@code edit}, with values only for the rows in {@code chunks}, which are in id order. */
+    EditSection rewriteFor(Edit edit, List<Chunk> chunks) {
+        return new EditSection(
+                originId,
+                revision == 0 ? edit.revision() : revision,
+                ids,
+                correction == null ? null : correction.restrictTo(chunks));
+    }
+
+    /**
+     * New values, which {@code pendingIds} lack in their column files.
+     *
+     * @param values one row, by column key; empty if {@code pendingIds} is, so that the values do not outlive their rows
+     */
+    public record Correction(IdSet pendingIds, SortedMap<String, AttributeColumn> values) {
+        public Correction restrictTo(List<Chunk> chunks) {
+            IdSet remaining = pendingIds.selectChunks(chunks);
+            return new Correction(remaining, remaining.isEmpty() ? new TreeMap<>() : values);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+# Merging edit files
+
+## Problem
+
+Each deletion or correction added a replicated file, a catalog entry, and an entry in each of its chunks, for good if a version was pinned. A worker's first
+query fetched every file since its version, and each commit copied the list.
+
+## What can be merged
+
+Readers see a dataset at the revision of a version or a build, or at the current one. Acknowledged edits between two such revisions are equivalent to one, and their
+chunk summaries add up. The leader merges them once they are older than the query timeout. A late request that names a revision within a merge gets a retryable error.
+
+| Option | Verdict |
+|---|---|
+| Merge only erased edits | A pinned version keeps the others for years |
+| One file for all edits, rewritten each time | Quadratic writes |
+| **Runs between readers, from 16 files on, by size** | Chosen. A file is rewritten once the later ones have a quarter of its size, up to 8 MiB |
+
+A run ends before an edit that a compaction is about to apply. Otherwise a chunk could have applied part of a merged edit, and the repair of a lost chunk
+would no longer know which ids are its gaps.
+
+## Sections
+
+A union of the ids would be smallest. But a restored catalog lists files that a merge has deleted, and `--discard` must then serve exactly those edits. So a merged file keeps each
+edit as a section with its revision, at about 45 bytes (calculated). `recover-deletions` first writes the listed files again from those sections. They also let a client poll
+an old revision for its row count. Workers cache only the union, and a tree of the corrections, whose lookup is logarithmic.
+
+The price is that a merge after the backup looks like a lost deletion, so the operator must decide although nothing was lost.
