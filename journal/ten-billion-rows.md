@@ -39,7 +39,8 @@ A referred worker asks the leader again afterwards, so linearizable reads are un
 A replica now keeps a received snapshot of up to 16 MiB, so that no level encodes it again.
 
 `ControlPlaneBenchmark` with one coordinator, 1,000 emulated workers, 76,000 chunks and two versions of 20,000 shards, without its conversion. It emulates
-only the leader's side of a referral; `CatalogRelayTest` runs the workers' side in the simulation.
+only the leader's side of a referral; `CatalogRelayTest` runs the workers' side in the simulation. Seven real workers, with a fan-out patched to 2,
+also relayed a snapshot over two levels after a restart.
 
 | Leader's updates, MB; its CPU seconds | Before | After | After, worse run |
 |---|---|---|---|
@@ -55,7 +56,7 @@ counted as down, against none before and only the 50 stopped ones in the other r
 
 | Found in a profile | Change |
 |---|---|
-| The dispatcher sorted all finished durations three times per tick: 46% of the samples of a process that led and generated 77,000 chunks, and 39% of a build of 20,000 shards | They stay sorted. Not profiled again |
+| The dispatcher sorted all finished durations three times per tick: 46% of the samples of a process that led and generated 77,000 chunks, and 39% of a build of 20,000 shards | They stay sorted, and the build of 20,000 shards then had no such hot spot |
 | Repair planned every file every 2 s | It decides once per replica list, and skips the healthy files |
 | The searches for lost chunks, shards and manifests looked up or parsed every name | They start from the reported names, or from one plain pass |
 | `RowPreloader` intersected sets with a list, which is quadratic in a worker's shards | A set |
@@ -79,8 +80,11 @@ but the summaries would lose the copy on every node that repair and verification
 What was wrong is that none of this memory counted against the shard cache's borrowing, and the 25M run fills the heap without it. Resident manifests above
 1/32 of the heap now count, and so does a large one during its load.
 
-A local build of about 20,000 tiny shards of dimension 16 was stopped in `shards`, because 7,000 shards per worker made the workers the bottleneck. The leader
-had 356 MiB after a young collection then. Its commit at that size was measured only in the parts above.
+## The build's owner
+
+A local first build had 20,110 shards of 200 rows and dimension 16, on three workers, with a patched row limit. Its leader had one core and 2,200 MiB. It used 50 CPU s in 228 s,
+had at most 789 MiB after a collection and 188 MiB of live heap at the end, and `commit` took 6.0 s. Dimension 64 quadruples the tree and the summaries, and was not run.
+Of its samples, 30% were `FinishedShards.replaceTimedOutReplicas`, which visits every finished shard on every tick. That grows with the duration, and is unchanged.
 
 ## Codes stay on the heap
 
