@@ -52,6 +52,21 @@ On `manifold`, `scan` took 0.3-0.4 s, `partition` 1.2-1.4, `shards` 5.4-5.7 and 
 queries fell into the shorter nights, which flatters their p99. All processes together took about 10,100 ns per row against 11,600-13,000, and on `skewed` 7,600-9,000 against 8,600-10,900.
 Of the 54 network bytes of `skewed`, 47 are replication.
 
+## Ten nights
+
+Measured once at `324e5262`: 3M `manifold` rows, four workers with 768 MiB heaps on six cores of a busy machine, standard load. Night 5 adds 5% of rows from new clusters. No
+query failed. Network bytes are the build's own count, because other programs used the loopback device.
+
+| Night | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Seconds | 10.4 | 5.7 | 4.4 | 4.5 | 4.4 | 4.4 | 3.8 | 6.9 | 4.6 | 4.3 |
+| Network B/row | 25 | 24 | 25 | 32 | 52 | 27 | 28 | 28 | 28 | 29 |
+| Read B/row | 285 | 287 | 285 | 284 | 310 | 1,490 | 290 | 290 | 290 | 284 |
+| Stored B/row afterwards | 1,261 | 1,262 | 1,262 | 1,262 | 1,262 | 1,262 | 1,262 | 1,262 | 1,262 | 1,262 |
+
+Disk use is flat, and the last night is faster per row than the third; the first two shared their cores with tests. Its network bytes are 14% above the first night's. The reads of
+night 6 are about one pass over all stored bytes, presumably the first scrub, which starts after ten minutes.
+
 ## Where a one-core worker's time goes
 
 Nanoseconds per row in a third night without queries, from async-profiler: three one-core workers with TLS and 2M `manifold` rows each, on a busy Xeon at 2.8 GHz.
