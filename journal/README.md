@@ -88,6 +88,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
 | | [remote-rows](remote-rows.md) | Searching without a row file, and which indexes stay resident |
 | | [failover](failover.md) | What a lost worker costs queries and builds |
+| | [zone-loss](zone-loss.md) | A zone lost during a night, and the floor of its cost |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [import-compatibility](import-compatibility.md) | Which files of release 0.3.0 stay refused |
