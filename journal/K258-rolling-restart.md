@@ -59,4 +59,6 @@ discard healthy row files. A closed port costs 9 s in which some slow answers we
 **The floor.** Until the latency was normal and the night had ended, each worker had spent 14 s in the optimizing compiler, 6 in the first one and 6 in its main thread. Those 26 s alone exceed
 the target, and the three coordinators, on two shared cores, had a leader only after 16 s. It needs compiled code that survives a restart.
 
+At `a6466b0d`, a rolling restart had no error and a p99 of 811 ms, against 252 with a dead worker. That is 3.2 times, and the target is 3.
+
 **Tests.** `RestartedWorkerTest` covers readiness and routing. The simulation has no compiler, so only these runs cover the warm-up.

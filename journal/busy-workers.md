@@ -23,4 +23,6 @@ processor time with six workers and with four. That is why no local run had show
 | The machine's idle time | Other processes decide it. A worker that they starve *should* lose its work |
 | No failover after any refusal | One slow worker then fails single queries (`SlowSearchWorkerTest`) |
 
+**The changes have not run on separate machines.** On loopback at `a6466b0d`, a rebuild took 15 s with a slow disk and 5 s with that worker dead, without queries.
+
 **Tests.** `BusyWorkerTest` runs each delay with a busy and with an idle processor, so the idle case is the former behaviour.

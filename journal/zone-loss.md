@@ -1,6 +1,6 @@
 # Losing a zone during a night
 
-**Target.** With one zone of three lost at half of the query capacity, a night takes no longer than one of 0.4.0 without a fault, and the p99 stays below 2 s. **It is missed.**
+**Target.** With one zone of three lost at half of the query capacity, a night takes no longer than one of 0.4.0 without a fault, and the p99 stays below 2 s. **The time is missed.** The p99 holds if all survivors have shards.
 
 Measured once each on six pinned one-core workers with 3M `manifold` rows, on a shared machine. The queries are kNN with k = 100, and every answer was compared with a scan.
 The lost zone has the leader, and fails 0.6 s into the build. No query failed.
@@ -15,6 +15,8 @@ The lost zone has the leader, and fails 0.6 s into the build. No query failed.
 | With [busy workers](busy-workers.md) | 74 | None | 7.6 | 39 | 109 |
 | | | One disk at 5 MB/s | 15.4 | 1,589 | 4,971 |
 | | | Zone killed directly afterwards, so that only three survivors had shards | 43.1 | 1,865 | 6,419 |
+| `a6466b0d`, with other changes too | 80 | None | 8.2 | 31 | 87 |
+| | | Zone killed | **19.4** | 69 | **778** |
 
 The rates differ because each is half of that program's measured capacity.
 
