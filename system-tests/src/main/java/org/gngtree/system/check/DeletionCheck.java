@@ -14,8 +14,10 @@ import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.Deletion;
+import org.gngtree.api.Filter;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
+import org.gngtree.api.Update;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.system.history.Call;
 import org.gngtree.system.history.DeletionPlan;
@@ -23,7 +25,7 @@ import org.gngtree.system.history.History;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
 
-/** Checks the reads and builds of the dataset of the {@link DeletionPlan} against its deletions. Every one of those has a reply. */
+/** Checks the reads and builds of the dataset of the {@link DeletionPlan} against its deletions and corrections. Every one of those has a reply. */
 final class DeletionCheck {
     private final History history;
     private final Report report;
@@ -31,6 +33,9 @@ final class DeletionCheck {
 
     /** The call that deleted each id, and the revision that it created. */
     private final Map<Long, DeletedRow> deletedRows = new HashMap<>();
+
+    /** The revision that corrected the label of each id. */
+    private final Map<Long, Long> correctionRevisions = new HashMap<>();
 
     /** The highest revision that was reported as complete, by the time of that reply. */
     private final NavigableMap<Long, Long> completeRevisions = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
@@ -47,6 +52,7 @@ final class DeletionCheck {
             return;
         }
         history.findCalls(OperationType.DELETE_ROWS).forEach(this::registerDeletion);
+        history.findCalls(OperationType.UPDATE_ROWS).forEach(this::registerCorrection);
         registerCompletions();
         history.findOperations(OperationType.QUERY_REMAINING_ROWS).stream()
                 .filter(Operation::hasSucceeded)
@@ -80,16 +86,45 @@ final class DeletionCheck {
         }
     }
 
+    private void registerCorrection(Call call) {
+        long id = Objects.requireNonNull(call.getFirstAttempt().request().target());
+        for (Operation success : call.getSuccesses()) {
+            Update update = success.parseReply(Update.class);
+            checkCondition(
+                    update.updatedRowCount() == 1
+                            && correctionRevisions.computeIfAbsent(id, _ -> update.revision()) == update.revision(),
+                    "the update has not corrected row " + id + " exactly once",
+                    success);
+        }
+    }
+
+    private String getLabel(long id, long revision) {
+        return correctionRevisions.getOrDefault(id, Long.MAX_VALUE) <= revision
+                ? DeletionPlan.getCorrectedLabel(id)
+                : DeletionPlan.ROWS.getLabel(id);
+    }
+
+    /** Reads the revision and the state of a deletion or an update. */
+    private static Deletion parseEdit(Operation operation) {
+        if (operation.request().type() != OperationType.UPDATE_ROWS) {
+            return operation.parseReply(Deletion.class);
+        }
+        Update update = operation.parseReply(Update.class);
+        return new Deletion(update.dataset(), update.revision(), 0, update.state());
+    }
+
     private void registerCompletions() {
-        history.findOperations(OperationType.DELETE_ROWS, OperationType.GET_DELETION).stream()
-                .filter(operation -> operation.hasSucceeded()
-                        && operation.parseReply(Deletion.class).state() == Deletion.State.COMPLETE)
+        history
+                .findOperations(OperationType.DELETE_ROWS, OperationType.GET_DELETION, OperationType.UPDATE_ROWS)
+                .stream()
+                .filter(operation ->
+                        operation.hasSucceeded() && parseEdit(operation).state() == Deletion.State.COMPLETE)
                 .sorted(Comparator.comparingLong(Operation::completedMicros))
                 .forEach(operation -> completeRevisions.put(
                         operation.completedMicros(),
                         Math.max(
                                 completeRevisions.lastEntry().getValue(),
-                                operation.parseReply(Deletion.class).revision())));
+                                parseEdit(operation).revision())));
     }
 
     private void checkAnswer(Operation query) {
@@ -100,15 +135,20 @@ final class DeletionCheck {
         ReferenceScan scan = new ReferenceScan(query.parseBody(QueryRequest.class));
         RowBlock remaining = new RowBlock(dimension, 0);
         float[] values = DeletionPlan.ROWS.generateValues(dimension);
-        streamIds(revision).forEach(id -> remaining.addRow(id, values, (int) id * dimension));
-        scan.addRows(new ScanBlock(remaining));
+        Filter filter = query.parseBody(QueryRequest.class).filter();
+        streamIds(revision)
+                .filter(id -> filter == null || ReferenceFilter.acceptsRow(filter.json(), _ -> getLabel(id, revision)))
+                .forEach(id -> remaining.addRow(id, values, (int) id * dimension));
+        if (remaining.getRowCount() > 0) {
+            scan.addRows(new ScanBlock(remaining));
+        }
         Optional<String> difference = scan.findDifference(answer);
         checkCondition(difference.isEmpty(), difference.orElse(""), query);
         checkCondition(
                 Arrays.stream(answer.ids())
-                        .mapToObj(DeletionPlan.ROWS::getLabel)
+                        .mapToObj(id -> getLabel(id, revision))
                         .toList()
-                        .equals(answer.labels()),
+                        .equals(Objects.requireNonNullElse(answer.labels(), List.of())),
                 "the labels differ",
                 query);
     }

@@ -98,6 +98,7 @@ final class ErrorCheck {
                     IMPORT_DELETION_ROWS,
                     DELETE_ROWS,
                     GET_DELETION,
+                    UPDATE_ROWS,
                     BUILD_REMAINING_ROWS,
                     QUERY_REMAINING_ROWS,
                     ROLLBACK,

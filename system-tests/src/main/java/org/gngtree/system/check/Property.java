@@ -25,7 +25,10 @@ public enum Property {
     REPRODUCIBLE_DIGEST("P4", "a committed digest equals that of the reference build", 2),
     DURABLE_APPENDS("P5", "an acknowledged import or generate stays, whole and once", 2),
     REMOVED_FILES("P2", "the file list follows each append and removal, and later builds omit removed rows", 1),
-    DELETED_ROWS("P3", "reads and builds omit exactly the deletions of their revision, and every complete one", 30),
+    DELETED_ROWS(
+            "P3",
+            "reads and builds apply exactly the deletions and corrections of their revision, and every complete one",
+            30),
     SCHEDULED_BUILDS("P5", "each due time has at most one build, which commits, and none is passed over", 1),
     DURABLE_BUILDS("P5", "an acknowledged build stays listed, and commits unless it is cancelled", 2),
     IDEMPOTENT_RETRIES("P5", "a repeated submission or import creates one build or session", 2),

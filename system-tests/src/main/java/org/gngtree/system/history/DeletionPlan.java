@@ -15,4 +15,13 @@ public final class DeletionPlan {
     public static List<Long> listIds(long index) {
         return List.of(3 * index, ROW_COUNT - 1 - 3 * index);
     }
+
+    /** Returns the id of the row whose label is corrected after the deletion with {@code index}. No deletion has it. */
+    public static long getCorrectedId(long index) {
+        return 3 * index + 1;
+    }
+
+    public static String getCorrectedLabel(long id) {
+        return "corrected-" + id;
+    }
 }

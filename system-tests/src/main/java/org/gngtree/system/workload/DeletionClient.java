@@ -2,10 +2,12 @@ package org.gngtree.system.workload;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.Deletion;
+import org.gngtree.api.Filter;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.system.history.DeletionPlan;
@@ -13,7 +15,7 @@ import org.gngtree.system.history.OperationType;
 import org.gngtree.system.history.Request;
 import org.gngtree.system.history.RowBatch;
 
-/** Deletes rows of a small dataset of its own, rebuilds it, which also has its chunks compacted, and reads it on every node. */
+/** Deletes and corrects rows of a small dataset of its own, rebuilds it, which also has its chunks compacted, and reads it on every node. */
 final class DeletionClient {
     private static final int LEAF_SIZE = 50;
     private static final int NEIGHBOUR_COUNT = 40;
@@ -70,6 +72,7 @@ final class DeletionClient {
                                     .toList()))
                     .parseRequiredReply(Deletion.class)
                     .revision();
+            client.callWithDuplicate(requests.updateRow(DeletionPlan.getCorrectedId(index)));
         }
     }
 
@@ -97,6 +100,10 @@ final class DeletionClient {
         Recorder recorder = session.recorder();
         for (Request request : List.of(
                 requests.runQuery(QueryRequest.createKnn(probe, NEIGHBOUR_COUNT))
+                        .withType(OperationType.QUERY_REMAINING_ROWS),
+                requests.runQuery(QueryRequest.createKnn(probe, DeletionPlan.ROW_COUNT)
+                                .withFilter(Filter.fromMap(
+                                        Map.of("label", Map.of("gte", "corrected-", "lt", "corrected.")))))
                         .withType(OperationType.QUERY_REMAINING_ROWS),
                 requests.getRow(id).withType(OperationType.GET_REMAINING_ROW))) {
             recorder.sendRequest(

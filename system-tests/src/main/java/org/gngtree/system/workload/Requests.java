@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.Filter;
@@ -17,6 +18,8 @@ import org.gngtree.api.LoadRequest;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
+import org.gngtree.api.UpdateRequest;
+import org.gngtree.system.history.DeletionPlan;
 import org.gngtree.system.history.HistoryHeader;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
@@ -99,6 +102,15 @@ public final class Requests {
         JsonNode body = toJson(new DeletionRequest(Filter.createIn("label", labels), null));
         return new Request(
                 OperationType.DELETE_ROWS, "POST", datasetPath + "/deletions", index, createKey(), body, null);
+    }
+
+    /** Changes the label of row {@code id} as the {@link DeletionPlan} states. */
+    public Request updateRow(long id) {
+        JsonNode body = toJson(new UpdateRequest(
+                Filter.createEqual("label", DeletionPlan.ROWS.getLabel(id)),
+                ColumnValues.fromMap(Map.of("label", DeletionPlan.getCorrectedLabel(id))),
+                null));
+        return new Request(OperationType.UPDATE_ROWS, "POST", datasetPath + "/updates", id, createKey(), body, null);
     }
 
     public Request getDeletion(long revision) {

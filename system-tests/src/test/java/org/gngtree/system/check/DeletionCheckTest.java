@@ -10,6 +10,7 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
+import org.gngtree.api.Update;
 import org.gngtree.system.history.DeletionPlan;
 import org.gngtree.system.history.History;
 import org.gngtree.system.history.HistoryHeader;
@@ -55,6 +56,26 @@ class DeletionCheckTest {
     void deletedRowMayBeReadOnlyWhilePending(Deletion.State state, boolean isViolation) throws IOException {
         deleteFirstRow(state);
         addOperation(requests.getRow(0).withType(OperationType.GET_REMAINING_ROW), new StoredRow(0, FIRST_ROW, 1, 1));
+
+        assertThat(hasViolation()).isEqualTo(isViolation);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PENDING, 1, false, false",
+        "COMPLETE, 1, false, true",
+        "PENDING, 2, false, true",
+        "COMPLETE, 2, true, false",
+        "PENDING, 1, true, true"
+    })
+    void labelMustBeThatOfTheAnswersRevision(
+            Deletion.State state, long answerRevision, boolean hasNewLabel, boolean isViolation) throws IOException {
+        addOperation(requests.getDataset().withType(OperationType.IMPORT_DELETION_ROWS), Map.of());
+        addOperation(requests.updateRow(0), new Update("d", 2, 1, state));
+        String label = hasNewLabel ? DeletionPlan.getCorrectedLabel(0) : DeletionPlan.ROWS.getLabel(0);
+        addOperation(
+                requests.runQuery(QueryRequest.createKnn(FIRST_ROW, 1)).withType(OperationType.QUERY_REMAINING_ROWS),
+                new Answer(1, new long[1], new double[1], List.of(label), null, 0, null, 1L, answerRevision, null));
 
         assertThat(hasViolation()).isEqualTo(isViolation);
     }
