@@ -42,3 +42,12 @@ number and would have hidden a later fall, so it is a hash of their names.
 
 Rows without labels cannot get one, since a version states whether it has labels. Two cases after a restored catalog are not handled, and not tested: a folded
 correction of a chunk that had no column file, and a backup that is restored between a fold and the rewriting of its edit file.
+
+## Measurements
+
+500,000 rows of dimension 4 in one version; one coordinator, three workers and the Python client on three cores. In one run of 50 each, correcting 100 rows took
+a median of 93 ms and at most 383 ms, and deleting 100 rows 103 ms and 230 ms.
+
+## A failure
+
+`UpdateTest` found that a filtered scan got 404 if a compaction replaced a column file meanwhile. That also held for deletions. It is now a retryable error.

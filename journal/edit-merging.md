@@ -26,3 +26,8 @@ edit as a section with its revision, at about 45 bytes (calculated). `recover-de
 an old revision for its row count. Workers cache only the union, and a tree of the corrections, whose lookup is logarithmic.
 
 The price is that a merge after the backup looks like a lost deletion, so the operator must decide although nothing was lost.
+
+## Measurements
+
+In the run of [corrections](corrections.md#measurements), the 100 edit files were one file on the disks 141 s after the last edit. A filtered query took a median of
+23 ms before the edits, 18 ms after them and 16 ms after the merge. That shows the warm-up and a falling load, not a gain. Years of edits were not measured.
