@@ -52,6 +52,11 @@ On `manifold`, `scan` took 0.3-0.4 s, `partition` 1.2-1.4, `shards` 5.4-5.7 and 
 queries fell into the shorter nights, which flatters their p99. All processes together took about 10,100 ns per row against 11,600-13,000, and on `skewed` 7,600-9,000 against 8,600-10,900.
 Of the 54 network bytes of `skewed`, 47 are replication.
 
+## Against the baseline
+
+`benchmarks/rebuild-local 10000000 8` on an idle 32-core machine, three alternating runs: 4.2, 5.9 and 4.0 s at `8364e1de`, against 9.4, 9.6 and 13.1 s at `f4784f0`, or 2.3 times in the median.
+Each commit ran its own version of the benchmark, whose mixes of boxes differ. This rebuild appends no rows, which favours the new code.
+
 ## Ten nights
 
 Measured once at `324e5262`: 3M `manifold` rows, four workers with 768 MiB heaps on six cores of a busy machine, standard load. Night 5 adds 5% of rows from new clusters. No

@@ -15,7 +15,6 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.cli.console.CommandFailure;
-import org.gngtree.cluster.column.ColumnLookup;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.search.Hits;
@@ -52,8 +51,8 @@ final class LocalAnswers {
         this.consumer = consumer;
         hasLabels = schema.labelColumn() != null;
         attributes = lines.stream()
-                .map(line -> line.applyAction(request ->
-                        ColumnLookup.resolveNames(schema, Objects.requireNonNullElse(request.attributes(), List.of()))))
+                .map(line -> line.applyAction(request -> DatasetColumns.resolveNames(
+                        schema, Objects.requireNonNullElse(request.attributes(), List.of()))))
                 .toList();
     }
 

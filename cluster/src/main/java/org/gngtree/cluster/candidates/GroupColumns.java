@@ -9,7 +9,7 @@ import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GroupBy;
 import org.gngtree.cluster.column.AnswerColumns;
-import org.gngtree.cluster.column.ColumnLookup;
+import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.core.attributes.ColumnSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ record GroupColumns(List<AttributeDefinition> attributes, int labelIndex) {
             }
         }
         try {
-            return new GroupColumns(ColumnLookup.resolveNames(schema, attributeNames), labelIndex);
+            return new GroupColumns(DatasetColumns.resolveNames(schema, attributeNames), labelIndex);
         } catch (ApiException error) {
             throw new ApiException(error.getCode(), "group_by: " + error.getMessage());
         }

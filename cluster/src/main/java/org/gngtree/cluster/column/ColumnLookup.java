@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
-import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
@@ -20,7 +19,6 @@ import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rows.ChunkLocator;
 import org.gngtree.cluster.rpc.HedgePolicy;
-import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
@@ -52,24 +50,6 @@ public final class ColumnLookup {
         this.edits = edits;
         this.node = node;
         this.hedgePolicy = hedgePolicy;
-    }
-
-    /** Returns the attribute columns {@code names} of a dataset with {@code schema}, spelled as in {@code names}. */
-    public static List<AttributeDefinition> resolveNames(DatasetSchema schema, List<String> names) {
-        Map<AttributeDefinition, AttributeDefinition> requested = new LinkedHashMap<>();
-        for (String name : names) {
-            AttributeDefinition stored = schema.findAttribute(Arguments.checkPresent("each of attributes", name))
-                    .orElseThrow(() -> new ApiException(
-                            ErrorCode.INVALID_REQUEST,
-                            "attribute '" + name + "' is unknown; the dataset has "
-                                    + (schema.attributeColumns().isEmpty()
-                                            ? "no attribute columns"
-                                            : schema.attributeColumns())));
-            if (requested.put(stored, new AttributeDefinition(name, stored.type())) != null) {
-                throw new ApiException(ErrorCode.INVALID_REQUEST, "attributes names '" + name + "' twice");
-            }
-        }
-        return List.copyOf(requested.values());
     }
 
     /** Returns the values of the existing row {@code id} of {@code chunk}, by name. {@code attributes} must not be empty. */

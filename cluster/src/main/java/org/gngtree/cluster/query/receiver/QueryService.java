@@ -28,6 +28,7 @@ import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.column.AnswerColumns;
 import org.gngtree.cluster.column.ColumnLookup;
+import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
@@ -282,7 +283,7 @@ public final class QueryService {
     private static List<AttributeDefinition> resolveAttributes(Catalog catalog, String dataset, QueryRequest request) {
         return request.attributes() == null
                 ? List.of()
-                : ColumnLookup.resolveNames(catalog.requireDataset(dataset).getSchema(), request.attributes());
+                : DatasetColumns.resolveNames(catalog.requireDataset(dataset).getSchema(), request.attributes());
     }
 
     private List<Answer> createAnswers(
