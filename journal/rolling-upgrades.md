@@ -51,3 +51,8 @@ Once the level is raised, the guard allows other encoders and files, so it canno
 Measured once, with 3 coordinators and 6 workers with TLS that shared three cores. A first version of `RollingUpgradeIT` upgraded all three zones, reverted all, upgraded again and finalized, in 775 s.
 Its history had 15,392 answers, all equal to a scan, and 10,293 queries on the running nodes during the restarts, of which none failed. All 57 acknowledged builds committed or were cancelled by the workload.
 The test now reverts one zone only.
+
+## Not run
+
+`benchmarks/measure-upgrade` was written but not run, so no upgrade has been measured under the standard load. Its second program is `system-tests/target/next-program/bin/gngtree`, which `RollingUpgradeIT` leaves behind.
+The guard's listing was recorded once and not compared with a second run.
