@@ -237,6 +237,27 @@ class ScatterTest {
                 .containsExactlyInAnyOrder("fast", "cold");
     }
 
+    /** The call ends after 60 checks, which take three times the policy's maximum delay. */
+    @Test
+    void doesNotHedgeACallThatKeepsDelivering() {
+        CompletableFuture<String> busyReply = new CompletableFuture<>();
+        AtomicInteger checkCount = new AtomicInteger();
+        Scatter<Integer, String> scatter = new Scatter<>(
+                (node, _) -> node.equals("busy") ? busyReply : CompletableFuture.completedFuture(node),
+                scheduler,
+                POLICY,
+                _ -> List.of("busy", "substitute"));
+
+        scatter.trackDeliveriesWith(_ -> {
+            if (checkCount.incrementAndGet() == 60) {
+                busyReply.complete("busy");
+            }
+            return scheduler.getNanoTime();
+        });
+
+        assertThat(scatter.collectReplies(List.of(0))).containsExactly("busy");
+    }
+
     @Test
     void broadcastOmitsFailedAndStragglingNodes() {
         HedgePolicy policy = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofSeconds(30));
