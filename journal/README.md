@@ -31,6 +31,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [rebuild-runs](rebuild-runs.md) | Every large rebuild, and how much the machines vary |
 | | [release-runs](release-runs.md) | The cluster figures of release 0.1.0 |
 | | [rebuild-under-load](rebuild-under-load.md) | A reservation for builds, later hedges, and fewer transfers in flight |
+| | [earlier-performance](earlier-performance.md) | The targets and figures before 0.4.0 |
 | | [two-billion-rows](two-billion-rows.md) | The rebuild from row files on 36 and on 400 machines |
 | | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
 | | [id-gaps](id-gaps.md) | Runs of ids in chunk files, their repair, and a payload per row |

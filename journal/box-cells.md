@@ -6,7 +6,7 @@ the release's processor time without more network bytes.
 
 The choice is a cell file that never leaves its worker: one byte per value along the input axes, in columns. A builder writes exact cells,
 and another replica decodes looser ones from its index. With exact cells, partial boxes meet Q5, and cubes take 0.6 to 0.8 of the
-release's time. [docs/performance.md](../docs/performance.md#boxes) has the final figures.
+release's time. [earlier-performance.md](earlier-performance.md#boxes) has the final figures.
 
 ## Rejected on estimates, and not built
 

@@ -146,7 +146,7 @@ measured with both versions on one core at once, in thread CPU time. *Before* is
 ### Result
 
 **The target is still missed:** the median ratios are 1.4 to 2.1 in a new JVM and 2.1 to 2.7 in a warm one.
-[docs/performance.md](../docs/performance.md#construction) has those runs. An earlier series, at a load average of 46 to 78 and
+[earlier-performance.md](earlier-performance.md#construction) has those runs. An earlier series, at a load average of 46 to 78 and
 with the second build of a JVM as the warm one:
 
 | Input | `construction_seconds` | Warm | Faiss | Median ratio | Warm ratio |
@@ -268,7 +268,7 @@ replicas.
 ## Third pass: the whole command
 
 `local build` should take half the time of 0.1.0 on one core. **It takes 0.72 to 0.88 of it;**
-[docs/performance.md](../docs/performance.md#construction) has the runs. The load average was 12 to 60.
+[earlier-performance.md](earlier-performance.md#construction) has the runs. The load average was 12 to 60.
 
 At 2M rows the two compilers took 4.8 of 12.3 s, and start-up and warm-up 3 s more, so the faster
 [writers](shard-speed.md) alone gained nothing. At 8M rows, a third of the time is construction and a fifth the kernel. The

@@ -44,7 +44,7 @@ the client's machines.
 |---|--:|--:|--:|
 | Median rebuild | 42,000 | 4,800 (`f4010db`) | 49,000 |
 
-The [one-core peers](../docs/performance.md#construction) reach 45,000 to 740,000, but store, move and replicate nothing.
+The [one-core peers](earlier-performance.md#construction) reach 45,000 to 740,000, but store, move and replicate nothing.
 
 The bottleneck is the processor time that bytes cost. B3's floor is a worker's 38 s for moving and storing 3.3 GB, 9 s for
 five passes over its input, 6 s for construction and encoding, and 8 s for the queries. B1's floor takes the slower

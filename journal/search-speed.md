@@ -1,7 +1,7 @@
 # Search speed
 
 Exact search on one core. [query-speed.md](query-speed.md) has the distributed path and the projected codes, and
-[docs/performance.md](../docs/performance.md#search) the comparison with Faiss.
+[earlier-performance.md](earlier-performance.md#search) the comparison with Faiss.
 
 ## The problem
 

@@ -63,7 +63,7 @@ and `verify` 5.5 s against 1 s. The run of 17.88 s spent 14.6 s in `shards`, aga
 
 ## A busy machine distorted the comparison with Faiss
 
-These figures are superseded by those of [docs/performance.md](../docs/performance.md#one-core-against-faiss). They were
+These figures are superseded by those of [earlier-performance.md](earlier-performance.md#one-core-against-faiss). They were
 taken at a load average of 17 to 27, where Faiss' flat scan took two to three times as long as on the idle machine. That made the
 bound of 3x on `uniform` look met; it is 1.9x to 2.4x.
 
