@@ -1,6 +1,6 @@
 # K400: one replacement of row files causes others
 
-**Status.** Open. It came with [row file sources](row-file-sources.md), and no answer was wrong.
+**Status.** Open for failed connections. Late calls are [limited](#limiting-the-replacements), which has not run on a cluster. It came with [row file sources](row-file-sources.md), and no answer was wrong.
 
 **Symptom.** The third night at [2 billion rows](two-billion-rows.md), on 400 one-core workers under the standard load, had no fault. It was cancelled after 510 s.
 The median query then took 68 s, and 17,697 failed. Prints took about a second again two minutes after the cancellation, when the load had ended.
@@ -28,4 +28,33 @@ A night with a print every 4 s had begun the same sequence when it was stopped a
 While a generation's scan runs, only a worker that is down or lacks a file starts another. The probe discounts a target whose processor is busy.
 The scan should also keep its results across generations.
 
-**Test.** `BusyHolderTest.lossOfOneHolderLeavesTheRowFilesOfBusyOnesInUse` kills one of six busy workers, and five lose their row files.
+**Test.** `ReplacementLimitTest.temporaryConnectionTimeoutsReplaceAtMostTwoLiveHolders` blocks the packets between 12 workers for 7 s, and seven lose their row files.
+
+## Limiting the replacements
+
+**This has run only in the simulation,** where a scan does not slow down other calls, so the tests inject the delays. It implements a bound instead of the proposal above.
+
+| Evidence against a holder | Its row files are replaced |
+|---|---|
+| Heartbeat timeout, failed call, missing or damaged file | Always, as before |
+| An overdue call | At once in generation 0. Later the scan can be the cause, so only after the backoff |
+| The leader's slow mark | At once while fewer than two live workers have been replaced, and then after the backoff |
+| No reply within 4 s, or a mark, when the leader lists the row files after a loss | No longer. The leader replaced all such holders in one step |
+
+The backoff is the call's delay: 4 minutes in generation 1, doubled in each further one. A replacement of a late holder names the generation in which it was decided, and has no effect in
+another. Otherwise all pulls that become overdue together would each replace one.
+
+| Workers whose row files are replaced, simulated | Before | After |
+|---|--:|--:|
+| Every remote pull is 15 s late, 12 workers (`ReplacementLimitTest`) | 11 | at most 1 |
+| One of 12 is killed, and the listings time out (`ReplacementLimitTest`) | 12 | 1 |
+| One of six busy workers is killed (`BusyHolderTest`) | 5 | 1 |
+
+| Option | Verdict |
+|---|---|
+| A backoff of one minute, doubled per replaced live worker | Tried first. `BusyHolderTest` still lost one live holder |
+| No replacement for an overdue call at all | Not built: a slow processor passes the probe, and would set the pace |
+| Comparing each holder's rate with its peers' | Not built: a caller sees few holders at a time, so the leader would need new reports |
+
+**What remains.** A connection that is silent for 5 s fails its calls, which replaces row files without a limit. Load caused that at second 160. One healthy worker per build can still be
+replaced, or two with slow marks, and the searches of a marked worker still move (loop 3). The limit has a price: a third slow worker, or an unmarked straggler after any loss, now holds up the build for minutes.

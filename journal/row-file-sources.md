@@ -20,7 +20,7 @@ partitions and shards therefore survives each replacement.
 | Of files that the version lacks | A slice of a chunk | Three replicas |
 | Of lost row files | A slice of an older chunk, filtered by the version's upper tree | Three replicas |
 
-A row file's partitions have a second, virtual replica. When `Scatter` fails over to it or hedges to it, the caller commits a loss
+A row file's partitions have a second, virtual replica. When `Scatter` fails over to it or, [within a limit](K400-replacement-cascade.md#limiting-the-replacements), would hedge to it, the caller commits a loss
 and aborts. Failures, timeouts and slow workers are thus decided by the same code as for chunks, in the pass and in the pulls alike.
 During the pass, the leader then repeats it, and only the replacements take time. Afterwards, a builder that needs a lost file keeps the rows
 that it has, and pulls the replacements, which their workers sort on demand. The dispatcher sees no failure, for which it would move the

@@ -13,7 +13,6 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replacing a row file makes every worker scan its chunks, which a holder that is only busy must not cause. */
 class BusyHolderTest {
@@ -24,7 +23,6 @@ class BusyHolderTest {
     private final SimulatedCluster cluster = scenario.scripted.cluster;
 
     @Test
-    @ExpectedToFail("K400: one replacement of row files causes others")
     void lossOfOneHolderLeavesTheRowFilesOfBusyOnesInUse() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             Set<String> holders = listReplacedHolders(() -> {

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The version whose row files a running build reads. Its files outlive its retirement until that build ends.
@@ -49,13 +50,20 @@ public record BuildSources(BuildKey version, Blob manifest, List<String> holders
         }
     }
 
-    /** Starts a generation in which the rows of {@code shardIndexes} come from the chunks, unless they all do already. */
-    public record ReplaceRowFiles(long buildId, List<Integer> shardIndexes) implements Command {
+    /**
+     * Starts a generation in which the rows of {@code shardIndexes} come from the chunks, unless they all do already.
+     *
+     * @param expectedGeneration if not null, the command has no effect in any other generation
+     */
+    public record ReplaceRowFiles(
+            long buildId,
+            List<Integer> shardIndexes,
+            @Nullable Integer expectedGeneration) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Build build = editor.getBase().requireBuild(buildId);
             BuildSources sources = build.sources();
-            if (sources == null) {
+            if (sources == null || (expectedGeneration != null && expectedGeneration != sources.findGeneration())) {
                 return 0;
             }
             BitSet lostShards = sources.findLostShards(sources.findGeneration());

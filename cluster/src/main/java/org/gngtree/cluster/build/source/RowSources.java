@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build.source;
 
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.shard.Manifest;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,13 +107,38 @@ public final class RowSources {
                 .map(plan::getHolder)
                 .collect(Collectors.toCollection(TreeSet::new));
         replaceShards(
-                plan.listShards(holders::contains),
-                "a call from " + node.getName() + " to " + holders + " has failed or is overdue");
+                plan.listShards(holders::contains), "a call from " + node.getName() + " to " + holders + " has failed");
+        return createReplacementError();
+    }
+
+    /** Returns whether the sources in {@code catalog} may lose the row files of the live {@code holder}, whose call is late by {@code delay}. */
+    public boolean mayReplaceLateHolder(Catalog catalog, String holder, Duration delay) {
+        return ReplacementPolicy.allowsReplacement(
+                requireSources(catalog),
+                node.catalogClient()::hasHeartbeatTimedOut,
+                node.catalogClient().isSlow(holder),
+                delay);
+    }
+
+    /**
+     * Has the chunks supply the rows of {@code holder}, and returns the error that ends their reads. Nothing is replaced if the build has
+     * left the generation of {@code catalog}, so concurrent callers cannot exceed the limit of {@link #mayReplaceLateHolder}.
+     */
+    public ApiException replaceLateHolder(Catalog catalog, String holder) {
+        int generation = findGeneration(catalog);
+        replaceShards(
+                getPlan(generation).listShards(holder::equals),
+                generation,
+                "a call from " + node.getName() + " to " + holder + " is overdue in generation " + generation);
         return createReplacementError();
     }
 
     /** Starts a generation without the row files of {@code shardIndexes}. If that fails, their next read repeats it. */
     void replaceShards(List<Integer> shardIndexes, String reason) {
+        replaceShards(shardIndexes, null, reason);
+    }
+
+    private void replaceShards(List<Integer> shardIndexes, @Nullable Integer expectedGeneration, String reason) {
         if (shardIndexes.isEmpty()) {
             return;
         }
@@ -123,7 +150,9 @@ public final class RowSources {
                         input.buildId(),
                         shardIndexes.size(),
                         reason);
-                node.catalogClient().submitCommand(new BuildSources.ReplaceRowFiles(input.buildId(), shardIndexes));
+                node.catalogClient()
+                        .submitCommand(
+                                new BuildSources.ReplaceRowFiles(input.buildId(), shardIndexes, expectedGeneration));
             }
         });
     }

@@ -84,36 +84,49 @@ public final class SourceChooser {
                 : Optional.of(new BuildSources(key, manifest, holders, List.of(lostShards)));
     }
 
-    /** Returns those of {@code shardIndexes} whose holder is avoided, does not reply, or lacks the row file. */
+    /** Returns those of {@code shardIndexes} whose holder is down or lacks the row file. A late reply is no evidence, since load can cause it. */
     List<Integer> listLostShards(BuildSources sources, List<Integer> shardIndexes) {
         Map<String, BitSet> shardsByWorker = askWorkers(
                 shardIndexes.stream()
                         .map(sources.holders()::get)
                         .distinct()
-                        .filter(worker -> !node.peers().isAvoided(worker))
+                        .filter(worker -> !node.catalogClient().hasHeartbeatTimedOut(worker)
+                                && !node.catalogClient().isSlow(worker))
                         .toList(),
                 new Request(sources.version(), false));
         return shardIndexes.stream()
-                .filter(shardIndex -> !shardsByWorker
-                        .getOrDefault(sources.holders().get(shardIndex), new BitSet())
-                        .get(shardIndex))
+                .filter(shardIndex -> {
+                    String holder = sources.holders().get(shardIndex);
+                    BitSet shards = shardsByWorker.get(holder);
+                    return shards == null ? node.catalogClient().hasHeartbeatTimedOut(holder) : !shards.get(shardIndex);
+                })
                 .toList();
     }
 
+    /** Omits the workers whose call times out. Any other failure counts as a reply without row files. */
     private Map<String, BitSet> askWorkers(List<String> workers, Request request) {
+        long startNanoTime = node.scheduler().getNanoTime();
         Map<String, CompletableFuture<int[]>> replies = new TreeMap<>();
         for (String worker : workers) {
             replies.put(
                     worker,
-                    node.peers().startCall(worker, LIST_ROW_FILES, request).exceptionally(_ -> new int[0]));
+                    node.peers()
+                            .startCall(worker, LIST_ROW_FILES, request)
+                            .exceptionallyCompose(error ->
+                                    node.tasks().getElapsed(startNanoTime).compareTo(LIST_ROW_FILES.timeout()) < 0
+                                            ? CompletableFuture.completedFuture(new int[0])
+                                            : CompletableFuture.failedFuture(error)));
         }
         node.tasks()
                 .awaitDone(
                         CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new)),
                         LIST_ROW_FILES.timeout());
         Map<String, BitSet> shardsByWorker = new TreeMap<>();
-        replies.forEach((worker, reply) -> shardsByWorker.put(
-                worker, IntStream.of(reply.getNow(new int[0])).collect(BitSet::new, BitSet::set, BitSet::or)));
+        replies.forEach((worker, reply) -> {
+            if (reply.isDone() && !reply.isCompletedExceptionally()) {
+                shardsByWorker.put(worker, IntStream.of(reply.join()).collect(BitSet::new, BitSet::set, BitSet::or));
+            }
+        });
         return shardsByWorker;
     }
 

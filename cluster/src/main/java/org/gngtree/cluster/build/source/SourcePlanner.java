@@ -50,7 +50,7 @@ public final class SourcePlanner {
         if (current != null && current.findGeneration() > settledGeneration) {
             sources.replaceShards(
                     chooser.listLostShards(current, listShards(current.findGeneration())),
-                    "their workers are down or slow, or lack them");
+                    "their workers are down or lack them");
             settledGeneration = findGeneration();
             node.catalogClient().awaitRevision(leadership.getCatalog().revision());
             return settledGeneration;

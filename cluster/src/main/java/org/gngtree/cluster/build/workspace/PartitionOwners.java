@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
@@ -82,8 +83,8 @@ public final class PartitionOwners {
     }
 
     /**
-     * Returns a scatter of {@code call} over the partitions of {@code job}. Where it would fail over from the holder of a row file, or
-     * hedge that call, it has the file replaced in the next generation and throws.
+     * Returns a scatter of {@code call} over the partitions of {@code job}. Where it would fail over from the holder of a row file, it
+     * has the file replaced in the next generation and throws. It does so for a late call only if {@link RowSources#mayReplaceLateHolder}.
      */
     public <R> Scatter<Integer, R> createScatter(
             BuildJob job, HedgePolicy hedgePolicy, BiFunction<String, List<Integer>, R> call) {
@@ -96,8 +97,35 @@ public final class PartitionOwners {
                     replacement.completeExceptionally(error);
                     throw error;
                 })
+                .filterHedgesWith(createHedgeFilter(job.sourceGeneration(), replacement))
                 .abortOn(replacement)
                 .monitorStragglersWith(node.catalogClient().getSpeeds());
+    }
+
+    /** The filter never hedges a call for the row files of a live holder. It may replace them instead, and then fails {@code replacement}. */
+    private Scatter.HedgeFilter<Integer> createHedgeFilter(int generation, CompletableFuture<Void> replacement) {
+        SourcePlan plan = sources.getPlan(generation);
+        AtomicBoolean isReplacing = new AtomicBoolean();
+        return (worker, indexes, delay) -> {
+            Catalog catalog = node.getCatalog();
+            if (indexes.stream().noneMatch(plan::isClustered)
+                    || node.catalogClient().hasHeartbeatTimedOut(worker)
+                    || sources.hasLostRowFile(catalog, generation, indexes)) {
+                return true;
+            }
+            if (!worker.equals(INPUT_CHUNKS)
+                    && sources.mayReplaceLateHolder(catalog, worker, delay)
+                    && !isReplacing.getAndSet(true)) {
+                node.scheduler().startThread(() -> {
+                    try {
+                        replacement.completeExceptionally(sources.replaceLateHolder(catalog, worker));
+                    } catch (RuntimeException error) {
+                        replacement.completeExceptionally(error);
+                    }
+                });
+            }
+            return false;
+        };
     }
 
     /** Each aggregator or relay would otherwise repeat the timeouts of its calls, for each of its own substitutes and halves. */
