@@ -48,6 +48,22 @@ class DeletionTest {
         });
     }
 
+    /** With three workers, the one that receives the request must store a replica of the edit file itself. */
+    @Test
+    void eachOfThreeWorkersAcceptsADeletion() {
+        DeletionScenario small = new DeletionScenario(new ScriptedCluster(3, 3));
+        small.runWithVersion(() -> {
+            for (int index = 0; index < 3; index++) {
+                DeletionRequest request = new DeletionRequest(DeletionScenario.selectPersons("p" + index), null);
+                Deletion deletion = small.client.callNode(
+                        small.cluster.getNode("worker-" + index),
+                        api -> api.submitDeletion(DeletionScenario.DATASET, request, null));
+                assertThat(deletion.deletedRowCount())
+                        .isEqualTo(List.of(48L, 48L, 47L).get(index));
+            }
+        });
+    }
+
     @Test
     void rowsThatAreDeletedDuringABuildDoNotReturnAtItsCommit() {
         scenario.runWithVersion(() -> {

@@ -60,7 +60,7 @@ public final class BlobReplicator {
         return cached;
     }
 
-    /** Stores {@code bytes} on workers as blob {@code name}. A coordinator calls it, and needs no disk space of its own. */
+    /** Stores {@code bytes} on workers as blob {@code name}. Any node can call it, and needs no disk space of its own. */
     public Blob replicateBytes(String name, byte[] bytes) {
         return transfer.offerBytes(
                 name,

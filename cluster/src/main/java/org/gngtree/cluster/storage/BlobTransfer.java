@@ -74,6 +74,7 @@ public final class BlobTransfer {
         return fetches.computeShared(
                 new FetchRequest(blob),
                 () -> store.checkBlob(blob, Scheduler.WorkClass.DISK)
+                        || (offeredContents.containsKey(blob.name()) && copyToStore(blob, node.getName()))
                         || trySources(blob, source -> {
                             try {
                                 return copyToStore(blob, source);
