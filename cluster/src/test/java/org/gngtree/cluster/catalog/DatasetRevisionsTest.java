@@ -95,7 +95,7 @@ class DatasetRevisionsTest {
 
         assertThat(key.revision()).isEqualTo(2);
         assertThat(key.requireEdits(Catalog.EMPTY)).isEmpty();
-        assertThatThrownBy(() -> edited.requireEdits(lagging)).hasMessageContaining("needs the deletion of revision 2");
+        assertThatThrownBy(() -> edited.requireEdits(lagging)).hasMessageContaining("needs the edit of revision 2");
     }
 
     private static Catalog applyEntry(Catalog catalog, int formatVersion, Command command) {
