@@ -12,10 +12,10 @@ import java.util.Objects;
 import java.util.UUID;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.Candidate;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Filter;
 import org.gngtree.api.GroupBy;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -59,7 +59,7 @@ final class JsonSchemas {
             schema.putArray("type").add("string").add("integer").add("null");
             return schema;
         }
-        if (rawType == Filter.class || rawType == JsonNode.class) {
+        if (rawType == Filter.class || rawType == ColumnValues.class) {
             return schema.put("type", "object").put("additionalProperties", true);
         }
         if (rawType == GroupBy.class) {
