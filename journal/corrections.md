@@ -40,7 +40,7 @@ number and would have hidden a later fall, so it is a hash of their names.
 
 ## Limits
 
-Rows without labels cannot get one, since a version states whether it has labels. Two cases after a restored catalog are not handled, and not tested: a folded
+Rows without labels cannot get one, since a version states whether it has labels. Two cases after a restored catalog are not handled, and not tested (K460): a folded
 correction of a chunk that had no column file, and a backup that is restored between a fold and the rewriting of its edit file.
 
 ## Measurements
