@@ -52,6 +52,19 @@ On `manifold`, `scan` took 0.3-0.4 s, `partition` 1.2-1.4, `shards` 5.4-5.7 and 
 queries fell into the shorter nights, which flatters their p99. All processes together took about 10,100 ns per row against 11,600-13,000, and on `skewed` 7,600-9,000 against 8,600-10,900.
 Of the 54 network bytes of `skewed`, 47 are replication.
 
+## A new seed
+
+`manifold` at `6d0bf72e` against 0.4.0, 16M rows, three alternating runs. The host withheld much processor time in the first, and some in the second. No query failed.
+
+| | `6d0bf72e` | 0.4.0 |
+|---|---|---|
+| First build, s | 20.4, 13.5, 9.0 | 24.3, 24.5, 26.9 |
+| New seed under the standard load, s | 12.9, 7.7, 8.3 | 25.9, 14.0, 16.5 |
+| Its p99, ms | **698**, 169, 191 | 186, 126, 218 |
+| Its B/row: network; read; written | 226-230; 203-232; 541-552 | 306-371; 3,387-3,517; 736-848 |
+
+The medians gain 1.8 and 2.0 times. On [400 machines](two-billion-rows.md) a first build gained nothing.
+
 ## Against the baseline
 
 `benchmarks/rebuild-local 10000000 8` on an idle 32-core machine, three alternating runs: 4.2, 5.9 and 4.0 s at `8364e1de`, against 9.4, 9.6 and 13.1 s at `f4784f0`, or 2.3 times in the median.

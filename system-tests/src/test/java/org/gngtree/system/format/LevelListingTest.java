@@ -16,7 +16,7 @@ class LevelListingTest {
         List<String> prefixes = List.of(
                 "method leader.sync ",
                 "field Heartbeat.node String",
-                "record EditCommands.CommitDeletion",
+                "record EditCommands.CommitEdit",
                 "field Catalog.featureLevel Integer",
                 "constant RowFileFormat.WITH_IDS",
                 "constant ErrorCode.UNAVAILABLE",
