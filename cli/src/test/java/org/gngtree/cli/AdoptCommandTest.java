@@ -68,8 +68,7 @@ class AdoptCommandTest {
 
         runAdoption(nodes).assertSuccess();
 
-        // The command repeats a request whose server answers no liveness probe meanwhile.
-        assertThat(adoptedNames.stream().distinct()).hasSize(101);
+        assertThat(adoptedNames).hasSize(101);
     }
 
     private CommandResult runAdoption(UUID coordinatorConfiguredId) throws IOException {
@@ -90,8 +89,11 @@ class AdoptCommandTest {
         server.createContext("/v1/node/cluster", exchange -> {
             try (exchange) {
                 if (exchange.getRequestMethod().equals("PUT")) {
-                    adoptedNames.add(state.name());
-                    pendingAdoptions.countDown();
+                    // The command repeats a request whose server answers no liveness probe meanwhile.
+                    if (!adoptedNames.contains(state.name())) {
+                        adoptedNames.add(state.name());
+                        pendingAdoptions.countDown();
+                    }
                     exchange.sendResponseHeaders(pendingAdoptions.await(1, TimeUnit.MINUTES) ? 204 : 409, -1);
                 } else {
                     exchange.sendResponseHeaders(200, 0);
