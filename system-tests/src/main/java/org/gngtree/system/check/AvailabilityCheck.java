@@ -7,7 +7,10 @@ import org.gngtree.system.history.History;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
 
-/** Checks that queries succeed inside the given windows. A query for a retired version is exempt, and one with unindexed rows that finds no leader. */
+/**
+ * Checks that queries succeed inside the given windows. A query for a retired version is exempt. While a coordinator is faulty, so is one with
+ * include_unindexed that finds no leader.
+ */
 final class AvailabilityCheck {
     private AvailabilityCheck() {}
 
@@ -16,7 +19,7 @@ final class AvailabilityCheck {
         for (Call call : history.findCalls(OperationType.QUERY, OperationType.QUERY_BATCH)) {
             List<Operation> attempts = call.attempts().stream()
                     .filter(window::containsOperation)
-                    .filter(attempt -> !String.valueOf(attempt.reply()).contains("include_unindexed needs the leader"))
+                    .filter(attempt -> !(window.allowLeaderLoss() && lacksRequiredLeader(attempt)))
                     .filter(attempt -> attempt.hasSucceeded() || !errors.concernsRetiredVersion(attempt))
                     .toList();
             if (attempts.stream().anyMatch(Operation::hasSucceeded)) {
@@ -41,5 +44,11 @@ final class AvailabilityCheck {
         if (successCount < Property.AVAILABLE_QUERIES.getMinCaseCount()) {
             report.addViolation(Property.AVAILABLE_QUERIES, "only " + successCount + " queries succeeded in " + window);
         }
+    }
+
+    private static boolean lacksRequiredLeader(Operation attempt) {
+        return attempt.status() == 503
+                && attempt.includesUnindexed()
+                && String.valueOf(attempt.reply()).contains("include_unindexed needs the leader");
     }
 }

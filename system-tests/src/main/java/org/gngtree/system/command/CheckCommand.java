@@ -34,6 +34,12 @@ final class CheckCommand implements Callable<Integer> {
     List<String> windows = new ArrayList<>();
 
     @Option(
+            names = "--allow-leader-loss",
+            description =
+                    "Coordinators failed, so a query with include_unindexed may find no leader inside --available.")
+    boolean allowLeaderLoss;
+
+    @Option(
             names = "--listing",
             arity = "1..*",
             paramLabel = "FILE",
@@ -53,22 +59,19 @@ final class CheckCommand implements Callable<Integer> {
             listings.add(FileListing.read(file));
         }
         CheckOptions options = new CheckOptions(
-                windows.stream().map(CheckCommand::parseWindow).toList(),
-                listings,
-                allowFailedBuilds,
-                allowDamagedFiles);
+                windows.stream().map(this::parseWindow).toList(), listings, allowFailedBuilds, allowDamagedFiles);
         Report report = HistoryChecker.checkHistory(History.read(historyFile), options, DigestOracle::runLocalBuild);
         System.out.println(report.formatText());
         return report.hasPassed() ? 0 : 1;
     }
 
-    private static AvailabilityWindow parseWindow(String text) {
+    private AvailabilityWindow parseWindow(String text) {
         String[] fields = text.split(":", 3);
         if (fields.length < 2) {
             throw new IllegalArgumentException("--available must be START:END[:URL,...], got " + text);
         }
         Set<String> endpoints = fields.length == 3 ? Set.copyOf(List.of(fields[2].split(",", -1))) : Set.of();
-        return new AvailabilityWindow(parseMicros(fields[0]), parseMicros(fields[1]), endpoints);
+        return new AvailabilityWindow(parseMicros(fields[0]), parseMicros(fields[1]), endpoints, allowLeaderLoss);
     }
 
     private static long parseMicros(String seconds) {

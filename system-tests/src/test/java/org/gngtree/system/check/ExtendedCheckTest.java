@@ -3,6 +3,7 @@ package org.gngtree.system.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Set;
 import org.gngtree.system.history.History;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
@@ -59,6 +60,21 @@ class ExtendedCheckTest extends FalsificationTest {
                 .withObject("/filter/key")
                 .put("eq", RowBatch.MIN_KEY);
         assertViolated(Property.EXACT_FILTERS, Property.EXACT_KNN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
+    void allowsMissingLeaderOnlyForUnindexedRowsDuringCoordinatorFault(
+            boolean includesUnindexed, boolean allowLeaderLoss, boolean isViolated) throws IOException {
+        Operation query = findOperations(OperationType.QUERY).stream()
+                .filter(candidate -> candidate.includesUnindexed() == includesUnindexed)
+                .findFirst()
+                .orElseThrow();
+        replaceWithError(query, 503, "include_unindexed needs the leader's catalog");
+        windows.add(new AvailabilityWindow(0, Long.MAX_VALUE, Set.of(), allowLeaderLoss));
+
+        assertThat(checkHistory(sample.toHistory()).getViolatedProperties().contains(Property.AVAILABLE_QUERIES))
+                .isEqualTo(isViolated);
     }
 
     @Test

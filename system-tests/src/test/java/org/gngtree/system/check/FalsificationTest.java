@@ -45,7 +45,11 @@ abstract class FalsificationTest {
     }
 
     void replaceWithError(Operation old, int status) {
-        JsonNode problem = Operation.MAPPER.valueToTree(new Problem("about:blank", "title", status, "detail", "code"));
+        replaceWithError(old, status, "detail");
+    }
+
+    void replaceWithError(Operation old, int status, String detail) {
+        JsonNode problem = Operation.MAPPER.valueToTree(new Problem("about:blank", "title", status, detail, "code"));
         Operation error = new Operation(
                 old.client(),
                 old.callId(),

@@ -34,7 +34,7 @@ class HistoryCheckerTest extends FalsificationTest {
         }
         Path listing = Files.writeString(directory.resolve("listing"), "aa  ./blobs/1-shard-0\nbb *tmp-1\n");
         listings.addAll(List.of(FileListing.read(listing), FileListing.read(listing)));
-        windows.add(new AvailabilityWindow(0, Long.MAX_VALUE, Set.of(SampleHistory.ENDPOINT)));
+        windows.add(new AvailabilityWindow(0, Long.MAX_VALUE, Set.of(SampleHistory.ENDPOINT), false));
         Report report = checkHistory(History.read(file));
         assertThat(report.hasPassed()).as(report.formatText()).isTrue();
     }
@@ -218,15 +218,15 @@ class HistoryCheckerTest extends FalsificationTest {
     void findsFailedQueryInsideWindowOnly() throws IOException {
         Operation query = findOperations(OperationType.QUERY).get(30);
         replaceWithError(query, 503);
-        windows.add(new AvailabilityWindow(0, query.invokedMicros() - 1, Set.of()));
+        windows.add(new AvailabilityWindow(0, query.invokedMicros() - 1, Set.of(), false));
         assertViolated();
-        windows.add(new AvailabilityWindow(0, query.completedMicros(), Set.of()));
+        windows.add(new AvailabilityWindow(0, query.completedMicros(), Set.of(), false));
         assertViolated(Property.AVAILABLE_QUERIES);
     }
 
     @Test
     void findsWindowWithoutQueries() throws IOException {
-        windows.add(new AvailabilityWindow(0, 100, Set.of()));
+        windows.add(new AvailabilityWindow(0, 100, Set.of(), false));
         assertViolated(Property.AVAILABLE_QUERIES);
     }
 

@@ -225,7 +225,11 @@ final class Scenario {
                         () -> observer.getAnswerCount(endpoint) >= counts.get(endpoint) + MIN_ANSWERS_PER_ENDPOINT);
             }
         } finally {
-            windows.add(new AvailabilityWindow(startMicros, getMicros(), endpoints));
+            windows.add(new AvailabilityWindow(
+                    startMicros,
+                    getMicros(),
+                    endpoints,
+                    cluster.getCoordinators().stream().anyMatch(faultyNodes::contains)));
         }
     }
 
