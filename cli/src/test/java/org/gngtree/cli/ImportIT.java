@@ -426,32 +426,43 @@ class ImportIT {
         s3Server.putObject("backups/readme", rows);
         runApiCommand("dataset", "import", "exported", rows).assertSuccess();
         String key = SeaweedServer.SECRET_ACCESS_KEY;
+        String reader = SeaweedServer.ACCESS_KEY_ID;
+        String writer = SeaweedServer.WRITER_ACCESS_KEY_ID;
 
-        runS3Command(key, "export", "exported", "--output=s3://backups", "--on-workers")
+        runS3Command(writer, key, "export", "exported", "--output=s3://backups", "--on-workers")
                 .assertFailure("contains readme");
         for (boolean writesOnWorkers : new boolean[] {false, true}) {
             String name = "restored-" + writesOnWorkers;
             runS3Command(
+                            reader,
+                            key,
+                            "export",
+                            "exported",
+                            "--output=s3://backups/refused",
+                            "--on-workers=" + writesOnWorkers)
+                    .assertFailure("403");
+            runS3Command(
+                            writer,
                             key,
                             "export",
                             "exported",
                             "--output=s3://backups/é " + name,
                             "--on-workers=" + writesOnWorkers)
                     .assertSuccess();
-            runS3Command(key, "restore", name, "s3://backups/é " + name, "--on-workers=" + !writesOnWorkers)
+            runS3Command(reader, key, "restore", name, "s3://backups/é " + name, "--on-workers=" + !writesOnWorkers)
                     .assertSuccess();
             assertSameDigest(name, rows);
         }
     }
 
     private static CommandResult runS3Import(String secretAccessKey, Object... arguments) throws Exception {
-        return runS3Command(secretAccessKey, "import", arguments);
+        return runS3Command(SeaweedServer.ACCESS_KEY_ID, secretAccessKey, "import", arguments);
     }
 
-    private static CommandResult runS3Command(String secretAccessKey, String name, Object... arguments)
-            throws Exception {
+    private static CommandResult runS3Command(
+            String accessKeyId, String secretAccessKey, String name, Object... arguments) throws Exception {
         Object[] command = {"dataset", name, "--s3-endpoint", s3Server.getEndpoint(), "--s3-region", "us-east-1"};
-        return launcher.withVariable("GNGTREE_S3_ACCESS_KEY_ID", SeaweedServer.ACCESS_KEY_ID)
+        return launcher.withVariable("GNGTREE_S3_ACCESS_KEY_ID", accessKeyId)
                 .withVariable("GNGTREE_S3_SECRET_ACCESS_KEY", secretAccessKey)
                 .runCommand(joinArguments(command, arguments));
     }

@@ -19,9 +19,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.gngtree.cli.loopback.FreePorts;
 
-/** A SeaweedFS process on loopback, whose S3 gateway requires {@link #ACCESS_KEY_ID} and {@link #SECRET_ACCESS_KEY}. */
+/** A SeaweedFS process on loopback, whose S3 gateway requires {@link #SECRET_ACCESS_KEY}. {@link #ACCESS_KEY_ID} is read-only. */
 final class SeaweedServer implements AutoCloseable {
     static final String ACCESS_KEY_ID = "test-access-key-id";
+    static final String WRITER_ACCESS_KEY_ID = "test-writer-key-id";
     static final String SECRET_ACCESS_KEY = "test-secret-access-key";
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -34,10 +35,13 @@ final class SeaweedServer implements AutoCloseable {
     SeaweedServer(Path program, Path directory) throws IOException {
         Path identities =
                 Files.writeString(Files.createDirectories(directory).resolve("identities.json"), """
-                {"identities": [{"name": "test", "actions": ["Read", "List", "Write"],
-                  "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
+                {"identities": [
+                  {"name": "reader", "actions": ["Read", "List"],
+                   "credentials": [{"accessKey": "%1$s", "secretKey": "%3$s"}]},
+                  {"name": "writer", "actions": ["Read", "List", "Write"],
+                   "credentials": [{"accessKey": "%2$s", "secretKey": "%3$s"}]}]}
                 """.formatted(
-                                ACCESS_KEY_ID, SECRET_ACCESS_KEY));
+                                ACCESS_KEY_ID, WRITER_ACCESS_KEY_ID, SECRET_ACCESS_KEY));
         List<String> command = new ArrayList<>(List.of(
                 program.toString(),
                 "server",
