@@ -259,6 +259,7 @@ class SmallHeapTest {
     void sortRunsAreSizedWithTheIdsOfTheirRows() {
         int rowCount = 5 * TENTH_HEAP_ROW_COUNT;
         List<Integer> scratchFileSizes = new ArrayList<>();
+        List<Integer> lastPassFileSizes = new ArrayList<>();
         AtomicBoolean hasStartedShards = new AtomicBoolean();
         ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
         scripted.cluster.addListener(new ClusterListener() {
@@ -269,11 +270,11 @@ class SmallHeapTest {
                     String fileName,
                     @Nullable SimulatedFile file) {
                 // Other temporary files are renamed, except the single byte of a write test.
-                if (hasStartedShards.get()
-                        && operation == SimulatedDisk.Operation.DELETE
-                        && fileName.startsWith("tmp-")
-                        && file.getSize() > 1) {
+                if (operation == SimulatedDisk.Operation.DELETE && fileName.startsWith("tmp-") && file.getSize() > 1) {
                     scratchFileSizes.add(file.getSize());
+                    if (hasStartedShards.get()) {
+                        lastPassFileSizes.add(file.getSize());
+                    }
                 }
             }
 
@@ -291,9 +292,13 @@ class SmallHeapTest {
 
         long maxRunRowCount = HEAP_BYTES / 32 / (3 * 2 * Float.BYTES);
         IntSummaryStatistics sizes =
-                scratchFileSizes.stream().mapToInt(Integer::intValue).summaryStatistics();
+                lastPassFileSizes.stream().mapToInt(Integer::intValue).summaryStatistics();
         assertThat(rowCount / sizes.getCount()).isBetween(maxRunRowCount / 2, maxRunRowCount);
         assertThat((double) sizes.getMax()).as("bytes of the largest run").isLessThan(1.2 * sizes.getAverage());
+        // A file of any pass holds the values of its run, and five bytes per row for packed ids, tree nodes and their
+        // statistics.
+        assertThat((long) Collections.max(scratchFileSizes))
+                .isBetween(HEAP_BYTES / 32 / 4, maxRunRowCount * (2 * Float.BYTES + 5));
     }
 
     /** No sort runs once the shards are pulled, so only an index writer can wait for the pool. */
