@@ -2,9 +2,11 @@ package org.gngtree.cli;
 
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.Objects;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.formats.generator.Distribution;
 import org.gngtree.formats.generator.RowGenerator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -33,12 +35,28 @@ final class GeneratorOptions {
     @Option(names = "--sorted", description = "Store the rows in cluster order.")
     boolean sorted;
 
+    @Option(
+            names = "--first-row",
+            paramLabel = "N",
+            converter = CountConverter.class,
+            description = "Skip the first N rows, to continue an earlier generation. Default: 0.")
+    @Nullable
+    Long firstRow;
+
     GenerateRequest createRequest() {
-        return new GenerateRequest(rowCount, Distribution.parse(distribution).getName(), seed, dimension, sorted);
+        return new GenerateRequest(
+                rowCount, Distribution.parse(distribution).getName(), seed, dimension, sorted, firstRow);
     }
 
     RowGenerator createGenerator() {
-        return RowGenerator.create(Distribution.parse(distribution), seed, rowCount, dimension, sorted);
+        long skippedRowCount = Objects.requireNonNullElse(firstRow, 0L);
+        return RowGenerator.create(
+                        Distribution.parse(distribution),
+                        seed,
+                        RowGenerator.computeEndRow(skippedRowCount, rowCount),
+                        dimension,
+                        sorted)
+                .skipRows(skippedRowCount);
     }
 
     /** Parses a whole number with optional digit grouping, exponent or suffix. */

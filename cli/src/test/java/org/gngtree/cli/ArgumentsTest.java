@@ -28,6 +28,7 @@ class ArgumentsTest {
             generate D/rows.fbin                              | --count
             generate D/rows.fbin --count 1,5                  | not a whole number
             generate D/rows.fbin --count -1                   | negative
+            generate D/rows.fbin --count 1e18 --first-row 9e18 | the first row must be 0 to
             generate D/rows.fbin --count 1 --distribution x   | skewed, balanced
             generate D/rows.npy --count 1                     | extension .fbin
             generate D/absent/rows.fbin --count 1             | no such file or directory

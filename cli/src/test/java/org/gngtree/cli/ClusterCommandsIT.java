@@ -91,6 +91,29 @@ class ClusterCommandsIT {
     }
 
     @Test
+    void generationWithFirstRowContinuesAnEarlierOne() throws Exception {
+        runClusterCommand("start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 1);
+        Path rows = directory.resolve("rows.fbin");
+        CommandResult.runInProcess("generate", rows, "--count=5000", "--dimension=4")
+                .assertSuccess();
+
+        runApiCommand("dataset", "generate", "prints", "--count=3000", "--dimension=4")
+                .assertSuccess();
+        runApiCommand("dataset", "generate", "prints", "--count=2000", "--dimension=4", "--first-row=-1")
+                .assertFailure("the first row must be 0 to");
+        runApiCommand("dataset", "generate", "prints", "--count=2000", "--dimension=4", "--first-row=3K")
+                .assertSuccess();
+
+        JsonNode localBuild = CommandResult.runInProcess(
+                        "local", "build", rows, "--output", directory.resolve("index"), "--json")
+                .parseJson();
+        assertThat(runApiCommand("build", "submit", "prints", "--wait")
+                        .parseJson()
+                        .get("tree_digest"))
+                .isEqualTo(localBuild.get("tree_digest"));
+    }
+
+    @Test
     void returnsLabelsRemovesFilesAndKeepsASchedule() throws Exception {
         runClusterCommand("start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 1);
         List<String> texts = List.of("<b>\"&'</b> +%20", "../a\\b?c=d#指纹\n\033[2J");

@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,6 +174,26 @@ class LocalCommandsTest {
                         .get("row_count")
                         .asLong())
                 .isEqualTo(2000);
+    }
+
+    @Test
+    void firstRowSkipsGeneratedRows() throws IOException {
+        Path lastRows = directory.resolve("last.fbin");
+
+        runInProcess(
+                        "generate",
+                        lastRows,
+                        "--first-row=4990",
+                        "--count=10",
+                        "--distribution=uniform",
+                        "--dimension",
+                        QueryFiles.DIMENSION)
+                .assertSuccess();
+
+        byte[] content = Files.readAllBytes(lastRows);
+        byte[] values = Arrays.copyOfRange(content, 2 * Integer.BYTES, content.length);
+        assertThat(values).hasSize(10 * QueryFiles.DIMENSION * Float.BYTES);
+        assertThat(Files.readAllBytes(rows)).endsWith(values);
     }
 
     private CommandResult scanQueries(String text) throws IOException {

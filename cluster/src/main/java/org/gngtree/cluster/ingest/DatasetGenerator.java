@@ -79,13 +79,13 @@ public final class DatasetGenerator {
      * the client has disconnected, the import gets no further chunks or keepalives, and so expires.
      */
     public DatasetStatus generateDataset(String dataset, GenerateRequest request, String key, String requestId) {
-        SyntheticRows rows = validateGeneration(request);
-        ClientRequest clientRequest = ClientRequest.create(requestId, "generate", dataset, rows.toString());
+        RowRange range = validateGeneration(request);
+        ClientRequest clientRequest = ClientRequest.create(requestId, "generate", dataset, range.describeRows());
         ImportCommands.BeginImport begin = imports.createCommand(
                 dataset,
-                new ImportRequest(rows.dimension(), rows.rowCount()).withResumable(false),
+                new ImportRequest(range.rows().dimension(), range.countRows()).withResumable(false),
                 key,
-                rows.toString());
+                range.describeRows());
         Import opened = imports.openImport(clientRequest, begin);
         CompletableFuture<Void> completion = new CompletableFuture<>();
         node.scheduler().startThread(() -> {
@@ -97,7 +97,7 @@ public final class DatasetGenerator {
             }
         });
         try {
-            completeImport(clientRequest, opened.id(), rows);
+            completeImport(clientRequest, opened.id(), range);
             return imports.describeDataset(opened.id());
         } catch (ApiException error) {
             Import current = catalogClient.readLatest().requireImport(opened.id());
@@ -118,13 +118,13 @@ public final class DatasetGenerator {
         return generateDataset(dataset, request, "generation-after-" + opened.id(), requestId);
     }
 
-    private void completeImport(ClientRequest clientRequest, long importId, SyntheticRows rows) {
+    private void completeImport(ClientRequest clientRequest, long importId, RowRange range) {
         Import opened = catalogClient.getCatalog().requireOpenImport(importId);
-        int chunkCount = (int) Math.ceilDiv(rows.rowCount(), opened.maxChunkRowCount());
+        int chunkCount = (int) Math.ceilDiv(range.countRows(), opened.maxChunkRowCount());
         ImportLimits.reserveTaskMemory(chunkCount);
-        dispatchChunks(opened, rows, chunkCount);
+        dispatchChunks(opened, range, chunkCount);
         if (checker.dropLostChunks(importId) > 0) {
-            dispatchChunks(catalogClient.getCatalog().requireOpenImport(importId), rows, chunkCount);
+            dispatchChunks(catalogClient.getCatalog().requireOpenImport(importId), range, chunkCount);
         }
         RequestContext.getCurrent().checkClientConnected();
         try {
@@ -156,7 +156,8 @@ public final class DatasetGenerator {
         }
     }
 
-    private void dispatchChunks(Import opened, SyntheticRows rows, int chunkCount) {
+    private void dispatchChunks(Import opened, RowRange range, int chunkCount) {
+        SyntheticRows rows = range.rows();
         long revision = catalogClient.getCatalog().revision();
         List<StoredChunk> unrecorded = new ArrayList<>();
         Runnable recordChunks = () -> {
@@ -167,7 +168,7 @@ public final class DatasetGenerator {
                 node,
                 /* allowsStealing= */ false,
                 (worker, index) -> {
-                    long firstRow = (long) index * opened.maxChunkRowCount();
+                    long firstRow = range.firstRow() + (long) index * opened.maxChunkRowCount();
                     int rowCount = (int) Math.min(opened.maxChunkRowCount(), rows.rowCount() - firstRow);
                     ChunkWriter.Target target = new ChunkWriter.Target(revision, opened.id(), index, rowCount);
                     return ChunkWorkers.callWithSubstitute(
@@ -197,15 +198,18 @@ public final class DatasetGenerator {
         }
     }
 
-    private static SyntheticRows validateGeneration(GenerateRequest request) {
+    private static RowRange validateGeneration(GenerateRequest request) {
         Arguments.checkPresent("distribution", request.distribution());
         Arguments.translateErrors(() -> Distribution.parse(request.distribution()));
-        return new SyntheticRows(
-                request.distribution(),
-                request.seed(),
-                request.count(),
-                Objects.requireNonNullElse(request.dimension(), DEFAULT_DIMENSION),
-                Boolean.TRUE.equals(request.sorted()));
+        long firstRow = Objects.requireNonNullElse(request.firstRow(), 0L);
+        return new RowRange(
+                new SyntheticRows(
+                        request.distribution(),
+                        request.seed(),
+                        Arguments.translateErrors(() -> RowGenerator.computeEndRow(firstRow, request.count())),
+                        Objects.requireNonNullElse(request.dimension(), DEFAULT_DIMENSION),
+                        Boolean.TRUE.equals(request.sorted())),
+                firstRow);
     }
 
     /** Every replica generates its own file, so that no row crosses the network. */
@@ -244,6 +248,18 @@ public final class DatasetGenerator {
     }
 
     private record SyntheticRows(String distribution, long seed, long rowCount, int dimension, boolean sorted) {}
+
+    /** The part of {@code rows} from {@code firstRow} on. */
+    private record RowRange(SyntheticRows rows, long firstRow) {
+        long countRows() {
+            return rows.rowCount() - firstRow;
+        }
+
+        /** The catalog stores this text to recognize a repeated request. */
+        String describeRows() {
+            return firstRow == 0 ? rows.toString() : rows + " from row " + firstRow;
+        }
+    }
 
     private record GenerationRequest(ChunkWriter.Target target, SyntheticRows rows, long firstRow) {}
 

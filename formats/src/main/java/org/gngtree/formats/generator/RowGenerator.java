@@ -35,9 +35,7 @@ public final class RowGenerator implements RowSource {
      */
     public static RowGenerator create(
             Distribution distribution, long seed, long rowCount, int dimension, boolean sorted) {
-        if (rowCount < 0) {
-            throw new IllegalArgumentException("count must not be negative, got " + rowCount);
-        }
+        checkRowCount(rowCount);
         if (dimension < 1 || dimension > RowBlock.MAX_DIMENSION) {
             throw new IllegalArgumentException(
                     "dimension must be 1 to " + RowBlock.MAX_DIMENSION + ", got " + dimension);
@@ -52,6 +50,26 @@ public final class RowGenerator implements RowSource {
                 (random, quantile, deviationScale, row, scratch) -> drawUniformRow(random, deviationScale, row);
         };
         return new RowGenerator(model, seed, 0, rowCount, dimension, sorted);
+    }
+
+    /**
+     * Returns the row number that follows {@code rowCount} rows from {@code firstRow}.
+     *
+     * @throws IllegalArgumentException if either is negative, or their sum overflows
+     */
+    public static long computeEndRow(long firstRow, long rowCount) {
+        checkRowCount(rowCount);
+        long maxFirstRow = Long.MAX_VALUE - rowCount;
+        if (firstRow < 0 || firstRow > maxFirstRow) {
+            throw new IllegalArgumentException("the first row must be 0 to " + maxFirstRow + ", got " + firstRow);
+        }
+        return firstRow + rowCount;
+    }
+
+    private static void checkRowCount(long rowCount) {
+        if (rowCount < 0) {
+            throw new IllegalArgumentException("count must not be negative, got " + rowCount);
+        }
     }
 
     /** Returns a generator whose row 0 is row {@code rowCount} of this one. */
