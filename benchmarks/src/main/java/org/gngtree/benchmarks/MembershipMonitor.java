@@ -12,10 +12,11 @@ import org.gngtree.benchmarks.report.MembershipReport;
 
 /** Counts changes of the cluster's status, because the API has no history of them. */
 final class MembershipMonitor implements AutoCloseable {
-    /** The leader visits every file for a status, so more frequent polls would disturb a large cluster. */
-    private static final int POLL_INTERVAL_SECONDS = 1;
+    /** The leader visits every file for a status, so the poll interval is one second for each this many nodes. */
+    private static final int NODES_PER_INTERVAL_SECOND = 100;
 
     private final ClusterApi api;
+    private final int pollIntervalSeconds;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
     private final Set<String> liveWorkers = new HashSet<>();
     private String leader;
@@ -25,12 +26,13 @@ final class MembershipMonitor implements AutoCloseable {
 
     MembershipMonitor(ClusterApi api, ClusterStatus initialStatus) {
         this.api = api;
+        pollIntervalSeconds = Math.max(1, initialStatus.nodes().size() / NODES_PER_INTERVAL_SECOND);
         leader = initialStatus.leader();
         recordStatus(initialStatus);
     }
 
     void startPolling() {
-        var _ = executor.scheduleWithFixedDelay(this::pollStatus, 0, POLL_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        var _ = executor.scheduleWithFixedDelay(this::pollStatus, 0, pollIntervalSeconds, TimeUnit.SECONDS);
     }
 
     void pollStatus() {
