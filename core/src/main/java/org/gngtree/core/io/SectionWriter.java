@@ -6,7 +6,14 @@ import java.nio.ByteBuffer;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.kernel.Hashes;
 
-/** Writes a file as a header followed by checksummed sections. {@link SectionReader} reads it. Not thread-safe. */
+/**
+ * Writes a file as a {@link FileHeader} followed by checksummed sections, each a frame or the records of a {@link BlockLayout}.
+ * Numbers are little-endian, without alignment. {@link SectionReader} reads the file. Not thread-safe.
+ *
+ * <p>A salted checksum is the CRC32C, exclusive-or the low 32 bits of {@code combine(salt, position)}, where the position is the
+ * offset of the frame or block. {@code combine(key, n)} is output n, counted from 0, of SplitMix64 seeded with the key. The salt
+ * starts at 0, and becomes {@code combine(salt, b)} for each signed byte b of the header.
+ */
 public final class SectionWriter {
     static final int FRAME_PREFIX_SIZE = 2 * Integer.BYTES;
     private static final int WRITE_SIZE = 128 * 1024;

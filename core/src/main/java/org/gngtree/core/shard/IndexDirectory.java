@@ -17,6 +17,9 @@ import org.gngtree.core.io.SectionWriter;
  * The end of a file of {@link IndexFormat#RELOCATABLE}: a frame with the summary, a frame with the entries, and a footer with the int64
  * position of the first.
  *
+ * <p>An entry locates its codebook and its tree, each by int64 key, position and size. Its int64 attribute checksum and int32 column
+ * count follow, and for each column the int32 size and UTF-8 of its name, uint8 type (0 string, 1 integer, 2 date) and its part.
+ *
  * @param entries one for each subtree
  */
 public record IndexDirectory(ShardSummary summary, List<Entry> entries) {

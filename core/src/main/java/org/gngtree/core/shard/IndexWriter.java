@@ -17,6 +17,17 @@ import org.gngtree.core.tree.TreeNode;
 /**
  * Writes an index file one subtree at a time: a header, the parts that the {@link IndexDirectory} lists, and that directory. The same
  * arguments give the same bytes on every machine and at every vector width. The caller flushes and closes the output. Not thread-safe.
+ *
+ * <p>A part is consecutive frames whose salt is the part's key, and whose positions count from its start. There are three kinds:
+ *
+ * <ul>
+ *   <li>A {@link Codebook} precedes its first subtree. Its key is the hash of its frame.
+ *   <li>A subtree has the frames of {@link IndexSubtreeWriter}. Its key is the first eight bytes of the subtree's hash, exclusive-or
+ *       the codebook's key.
+ *   <li>An attribute of a subtree has a header and one frame per segment. Its key is in the directory.
+ * </ul>
+ *
+ * <p>{@link MonolithicIndex} describes the format of builds that a release before 0.5.0 started.
  */
 public final class IndexWriter {
     private static final IndexFormat FORMAT = IndexFormat.RELOCATABLE;

@@ -9,6 +9,7 @@ import org.gngtree.core.codes.CodeSegment;
 /**
  * Consecutive rows that a search accepts or excludes together: a run of sibling tree nodes, or a part of a large leaf. A
  * span of at most {@link CodeSegment#MAX_ROW_COUNT} rows is a segment; a larger one is a single node, divided into parts.
+ * The longest run of its children within that limit forms each part, and a leaf is cut at the limit. Stored files depend on this rule.
  *
  * @param nodes the tree nodes that hold the rows
  * @param parts in row order; empty for a segment
