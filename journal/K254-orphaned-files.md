@@ -52,3 +52,27 @@ A node now also remembers which marked files the new history has listed.
 - Coordinators that lose commits without any node noticing change no history id, so nothing is marked.
 
 **Tests.** `OrphanedFilesTest`, `OrphanExportTest`, `OrphanCommandsIT`.
+
+## The resulting rules
+
+A restore or a forced recovery can drop imports and builds from the catalog. Each node then keeps its chunks, label and attribute files, row files and
+manifests that the catalog has not committed, until you purge them. Deleting a dataset does not delete them. A node that was down does so when it
+returns, and then also keeps what was deleted meanwhile. `node list` shows each node's `orphaned_file_count`.
+
+```sh
+gngtree orphan list                     # one line per import or build; add an id for its files
+gngtree orphan export 17 --output lost  # one JSON Lines file per chunk
+gngtree dataset import prints lost/*.jsonl --vector-column vector --label-column label
+gngtree orphan purge 17                 # or --all
+```
+
+To get the rows back with their ids and versions, restore a catalog that lists them. Otherwise export and import them as above, which gives them new ids.
+
+| Subject | Rule |
+|---|---|
+| Contents | An import's lines have `vector`, and `label` and one field per attribute if it had those. A build's lines have `id` and `vector`, and matter only if chunks are lost too. |
+| What no file records | Its dataset, and whether its import was complete or acknowledged. Compare `row_count` with your source. |
+| Incomplete exports | `missing_indexes` names the gaps among the chunks. `unmatched_files` names the labels that fit no single chunk, which go to the subdirectory `unmatched`. Two lost imports can share an id. |
+| `unreachable_nodes` | Their files are neither listed nor purged. Repeat the command when they run. |
+| Replicas | Repair and scrubbing omit orphaned files, so export them soon. A drain copies them to other workers. |
+| `node remove` | Gets 409 for a worker that has orphaned files and was not drained, or that has not run since the recovery. `--abandon-orphaned-files` overrides that. |

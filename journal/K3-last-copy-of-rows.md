@@ -32,7 +32,7 @@ chunk for its rebuild, the chunk needs the index file's ids, and the next build 
 
 **Cause.** A row file held its values in leaf order, and only the index file had their ids.
 
-**Fix.** Format 2 of the [row file](../docs/file-formats.md#row-file) adds the ids, and a frame with the subtrees' sizes, since a retired version has no manifest.
+**Fix.** Format 2 of the [row file](../docs/file-formats.md) adds the ids, and a frame with the subtrees' sizes, since a retired version has no manifest.
 `SurvivingRows` reads them if the index file fails. A corrupt block of ids loses only its own rows, and the file is then kept, in case an index file returns.
 
 - The ids follow the rows. The position of a row then does not depend on the first frame, so with an index file a damaged start still loses no other rows.

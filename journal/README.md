@@ -2,8 +2,8 @@
 
 One file per design decision: the problem, the options with their numbers, the failures, and the choice.
 
-Each bug has a file named with its id, such as [K34-hdf5-short-reads](K34-hdf5-short-reads.md): who found it, how it showed, its cause, the fix
-with its cost, and the test. The open ones are the README's [known issues](../README.md#known-issues).
+Each [bug](#bugs) has a file named with its id: who found it, how it showed, its cause, the fix
+with its cost, and the test. The open ones are the [known issues](../docs/known-issues.md).
 
 | Area | Entry | Decision |
 |---|---|---|
@@ -118,3 +118,273 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [nights-benchmark](nights-benchmark.md) | Appending rows between rebuilds, and counting bytes in the kernel |
 | | [ci-duration](ci-duration.md) | Running the checks side by side |
 | | [library-review](library-review.md) | The code against its libraries and file formats |
+
+## Bugs
+
+- [K1](K1-old-coordinator-copies.md): restored coordinators acknowledged writes before the workers started
+- [K2](K2-version-number-reuse.md): a version number named another tree after a forced recovery
+- [K3](K3-last-copy-of-rows.md): row files were deleted on too little evidence, and needed an intact index file
+- [K4](K4-three-destroyed-disks.md): three disks destroyed at once lose input, and labels have no other copy
+- [K5](K5-renamed-partial-copy.md): `--skip-imported` appended a renamed partial copy
+- [K6](K6-truncated-text.md): a CSV file that is cut inside its last number
+- [K7](K7-ambiguous-text.md): text that has two valid readings
+- [K8](K8-distant-collisions.md): values that collide in float32 across distant rows or files
+- [K9](K9-omitted-directory-files.md): a directory import omitted data files, or missed a table's log
+- [K10](K10-hdf5-filter-mask.md): the filter mask, HDF5 2 and U+FFFD
+- [K11](K11-dashboard-answers.md): five faults of the dashboard
+- [K12](K12-unnormalized-query.md): a query of another length on a normalized dataset
+- [K13](K13-stale-reads-without-time-bound.md): a cut-off node answers from an older version without a time bound
+- [K14](K14-unacknowledged-import.md): an unacknowledged import, and late attempts without a key
+- [K15](K15-queries-without-leader.md): no node answered after a power cut with one dead coordinator
+- [K16](K16-crashes-at-bootstrap.md): crashes alone required a forced recovery
+- [K17](K17-slow-fsync.md): no leader with slow fsyncs
+- [K18](K18-build-starvation.md): a saturating query load starved a build
+- [K19](K19-worker-loss-under-load.md): losing two workers in a rebuild under load failed queries
+- [K20](K20-builder-memory.md): a builder's held replies and the index writer's copy were not counted
+- [K20](K20-loopback-heap-minimum.md): K20, in part: `cluster start` gave heaps below the documented minimum
+- [K21](K21-overloaded-workers-declared-down.md): under overload, running workers are still declared down
+- [K22](K22-disk-error-under-mapping.md): a disk error under a mapped cell file could halt the node
+- [K23](K23-many-partitions.md): `--partitions 100000` took 192 s instead of 9
+- [K24](K24-generation-on-full-disks.md): a generation was retried for ever on nearly full disks
+- [K25](K25-disk-fails-only-reads.md): a disk that hung or failed only on reads passed the probe
+- [K26](K26-drain-with-unknown-loss.md): a drain during an undetected chunk loss made queries fail
+- [K27](K27-refusals-after-restart.md): a normal load was partly refused after a restart
+- [K28](K28-raft-release-check.md): an old coordinator left an upgraded cluster without a leader
+- [K29](K29-clock-ahead.md): a clock that was ahead used up scheduled builds
+- [K30](K30-hung-import-directory.md): a hung import directory stayed unreadable after it had recovered
+- [K31](K31-audit-entry-before-change.md): K31, the audit log's part: a change could take effect without an entry
+- [K31](K31-removed-node-key.md): a removed node's key keeps full trust
+- [K32](K32-replacement-zone.md): replacing a node changed its zone
+- [K33](K33-test-races.md): races in six tests
+- [K34](K34-hdf5-short-reads.md): short reads stored wrong HDF5 rows
+- [K35](K35-late-refused-requests.md): a refused request took effect later
+- [K36](K36-commit-with-lost-chunks.md): an import was acknowledged although its chunks were lost
+- [K37](K37-abandoned-forced-recovery.md): an abandoned forced recovery erased a completed one
+- [K38](K38-replaced-coordinator-returns.md): a replaced coordinator voted beside its replacement
+- [K39](K39-reused-address.md): a worker at a dead one's address counted as two replicas
+- [K40](K40-empty-array-file.md): an array without rows made a repeated import duplicate all rows
+- [K41](K41-local-durability.md): a local index could lose its column names
+- [K42](K42-hedged-call-failure.md): a call that failed after it was hedged failed the request
+- [K43](K43-hdf5-bitshuffle.md): bitshuffle with LZ4 stored compressed bytes
+- [K44](K44-hdf5-links.md): HDF5 links imported another dataset, and left the allowed directories
+- [K45](K45-parquet-column-path.md): a nested Parquet field was read in place of the selected column
+- [K46](K46-csv-file-taken-for-empty.md): a CSV file with rows was skipped as having only a header
+- [K47](K47-rows-without-coordinates.md): CSV rows without coordinates were dropped
+- [K48](K48-two-separators.md): the first coordinate became part of the label
+- [K49](K49-short-space-separated-row.md): the next column replaced a missing coordinate
+- [K50](K50-default-list-column.md): another list or a map was stored in place of the vector
+- [K51](K51-hdf5-unwritten-labels.md): an unwritten label chunk blanked or shifted later labels
+- [K52](K52-python-arrays.md): the Python client stored and searched swapped axes, and stored masked values
+- [K53](K53-retargeted-link.md): a retargeted link escaped the import sources, or mixed two files
+- [K54](K54-skip-imported-changed-files.md): `--skip-imported` misjudged changed and unchanged files
+- [K55](K55-glob-omits-files.md): a glob omitted files without a message
+- [K56](K56-directory-link-duplicates.md): a link such as `latest -> day2` duplicated rows
+- [K57](K57-second-deletion.md): a delayed reply undid a client's second deletion of a name
+- [K58](K58-query-form-values.md): the query form searched other values than those pasted
+- [K59](K59-double-rounding.md): a row's own JSON vector could miss that row
+- [K60](K60-hdf5-valid-files.md): valid HDF5 files were called damaged
+- [K61](K61-decoder-memory.md): one file ended every worker
+- [K62](K62-catalog-size.md): no restarted node could load a catalog above 64 MiB
+- [K63](K63-stalled-readers.md): clients without a token that stopped reading blocked a node's HTTP port
+- [K64](K64-manifest-memory.md): manifests were outside the memory budget
+- [K65](K65-mixed-heaps.md): a leader with a larger heap sized shards that ended a worker
+- [K66](K66-task-list-memory.md): four small requests ended the receiving node
+- [K67](K67-torn-raft-write.md): a torn Raft write stopped the cluster
+- [K68](K68-replica-count.md): each node derived the replica count from its own cluster.json
+- [K69](K69-single-worker-zone.md): the only worker of a second zone was needed for every write
+- [K70](K70-leader-disk-space.md): no build committed while the leader's disk was nearly full
+- [K71](K71-full-workers.md): full workers blocked work that added workers could have done
+- [K72](K72-deleted-coordinator.md): a coordinator deleted from cluster.json stayed a voter
+- [K73](K73-old-disk-and-configuration.md): one old disk with its old cluster.json stopped the majority
+- [K74](K74-audit-log-on-hung-disk.md): K74, the server's part: a worker with a hung disk committed a change and never replied
+- [K74](K74-lost-reply.md): K74, in the client: a long request waited for ever for a lost reply
+- [K75](K75-drain-with-active-owner.md): a drain waited for imports and builds, or ended before a build added files
+- [K76](K76-replies-of-many-workers.md): legal scans and batches got `overloaded` on an idle cluster of many workers
+- [K77](K77-overtaken-build.md): a queued build overtook the running one after a slow election
+- [K78](K78-local-query-memory.md): `local query` ran out of memory on one page
+- [K79](K79-abandoned-scans.md): abandoned scans blocked a node's administration and its metrics
+- [K80](K80-s3-listing-loop.md): an S3 listing without a continuation token was requested for ever
+- [K81](K81-three-live-workers.md): with one of three workers down, the error advised deleting data
+- [K82](K82-repair-delay-overflow.md): a large repair delay left no leader
+- [K83](K83-verify-skips-slow-workers.md): verify skipped live workers that took longer, and reported no damage
+- [K84](K84-verify-omits-damage.md): verify omitted corrupt files, and called files in transit damaged
+- [K85](K85-idempotency-key-encoding.md): idempotency keys collided in their encoding
+- [K86](K86-schedule-receiver-clock.md): a schedule set through a fast clock skipped its first run
+- [K87](K87-key-parameters.md): a repeated key or commit with other parameters got 200
+- [K88](K88-interrupted-generate.md): an interrupted `dataset generate` committed its rows
+- [K89](K89-bad-input-gets-500.md): bad input got 500, and one case logged the S3 key id and a signature
+- [K90](K90-scratch-files-remain.md): scratch files survived the deletion of their dataset
+- [K91](K91-retired-version.md): retired versions
+- [K92](K92-request-size-limits.md): imports within the documented limits were too large
+- [K93](K93-replica-row-files.md): under `build_on_each`, only the first replica refilled its row files
+- [K94](K94-loopback-commands.md): `cluster stop` reported running nodes as down, and `cluster start` failed after a revocation
+- [K95](K95-dashboard-stale-panels.md): dashboard panels that were not grey stated old or false things
+- [K96](K96-local-large-leaves.md): `local build` failed for leaves above 32,768 rows
+- [K97](K97-units-replace-header.md): units or a comment replaced the column names
+- [K98](K98-repeated-import-duplicates.md): repeating an interrupted import duplicated rows
+- [K99](K99-remove-file-wrong-file.md): `remove-file --file link/../x.csv` removed another file
+- [K100](K100-row-id-reuse.md): row ids and file ids were reused after a forced recovery
+- [K101](K101-repair-delay-across-elections.md): each election restarted the repair delay
+- [K102](K102-first-csv-row-dropped.md): the first row of a CSV file was dropped
+- [K103](K103-python-failover-and-timeout.md): Python stayed with a bad certificate, and `wait_for_build` overran its timeout
+- [K104](K104-ignored-options.md): three options had no effect, or another one than documented
+- [K105](K105-normalization-order.md): Python and the command line normalized a few values differently
+- [K106](K106-mapped-chunks.md): with many chunks, one dead worker made queries time out
+- [K107](K107-sort-memory.md): the sort of rows with one value ended a worker
+- [K108](K108-partial-chunk-rows.md): the surviving rows of a lost chunk could not be read by id
+- [K109](K109-drain-with-lost-index.md): a drain never ended after an index file was lost for good
+- [K110](K110-backup-order.md): a backup that copied the workers first restored to a dataset that neither answered nor built
+- [K111](K111-python-column-names.md): two gaps in the Python client's column names
+- [K112](K112-load-balancer-long-call.md): behind a load balancer, a call of over two minutes was cancelled
+- [K113](K113-retry-regressions.md): two retries that had succeeded in 0.3.0 failed
+- [K114](K114-upgrade-after-two-recoveries.md): after an upgrade, a coordinator that missed a forced recovery stopped the majority
+- [K115](K115-abandoned-recovery-stops-group.md): an abandoned forced recovery that started first stopped the intact group
+- [K116](K116-repeated-recovery-yields.md): a repeated forced recovery yielded to the history that the operator had given up
+- [K117](K117-title-replaces-header.md): a title replaced a header that resembles units
+- [K118](K118-repeated-import-format.md): repeating an interrupted import duplicated rows through a link, or after an upgrade
+- [K119](K119-distant-titles.md): titles and comments far above the rows were taken for the header
+- [K120](K120-skip-imported-regressions.md): `--skip-imported` appended a held file and refused new ones
+- [K121](K121-replaced-before-upgrade.md): two processes with one name and generation could both vote
+- [K122](K122-label-merge-during-drain.md): a drain made the label merge fail for good
+- [K123](K123-replay-memory.md): the replay for queries without a leader exhausted a coordinator's heap
+- [K124](K124-unrecorded-names.md): after an upgrade, a file with permuted columns named a dataset's axes
+- [K125](K125-python-resembling-names.md): Python read displaced column names by position
+- [K126](K126-header-levels.md): headers of several levels, and some units, were refused
+- [K127](K127-header-selection-without-names.md): `--skip-imported` and query files refused a header that the dataset's names identify
+- [K128](K128-unreadable-input.md): input stayed lost although the disks held each of its bytes
+- [K129](K129-failing-repair-target.md): repair waited for a target that could not write the file
+- [K130](K130-upgraded-replica-count.md): an upgrade lowered the replica count
+- [K131](K131-forwarded-manifest-pieces.md): forwarded pieces of manifests stayed on the heap
+- [K132](K132-restore-reuses-ids.md): a restored cluster reused ids
+- [K133](K133-restore-omits-configuration.md): the restore procedure omitted the configuration
+- [K134](K134-configuration-defaults.md): the documented defaults of `cluster.json` did not apply
+- [K135](K135-retired-coordinator-returns.md): a retired coordinator that started once became a voter again
+- [K136](K136-one-of-two-coordinators.md): one of two coordinators could not be retired
+- [K137](K137-partial-units.md): units for only the last columns dropped the other axes
+- [K138](K138-parenthesized-exponent.md): the query form read `(5.0E-01)` as positive
+- [K139](K139-refused-valid-files.md): four kinds of valid file were refused
+- [K140](K140-numeric-header-level.md): a numeric header level became row 0
+- [K141](K141-compound-names.md): permuted compound names were read by position
+- [K142](K142-named-header-level.md): a pivot table of pandas was refused
+- [K143](K143-test-restore.md): a test restore stopped the running cluster
+- [K144](K144-restore-after-rotation.md): a restored worker had a certificate of the old authority
+- [K145](K145-edit-beside-backup.md): `--skip-imported` appended an edited file beside its backup
+- [K146](K146-repeated-first-level.md): `--label-column` reduced a header to its first level
+- [K147](K147-converted-file-unrecorded-names.md): `--skip-imported` refused a converted file with permuted columns
+- [K148](K148-hung-coordinator-blocks-queries.md): a coordinator with a hung disk blocked all queries after a restart
+- [K149](K149-slow-fence-term.md): on slow disks, a restarting coordinator prevented every election
+- [K150](K150-refused-generation-stays-open.md): a generation that was refused at its commit left its import open
+- [K151](K151-resumed-old-chunks.md): an import that was resumed after the upgrade committed misread chunks
+- [K152](K152-queries-fill-small-requests.md): queries filled `small_requests`, so administrative requests got 503
+- [K153](K153-spaced-header-numbers.md): a CSV with the header `PC 1,PC 2` was refused
+- [K154](K154-header-variants.md): further header forms were misread or refused
+- [K155](K155-name-notations.md): reordered columns in another notation were swapped
+- [K156](K156-mixed-release-repetition.md): a repetition by a command of another release duplicated rows
+- [K157](K157-hung-coordinator-reads.md): a coordinator whose reads hang delayed all queries after a restart
+- [K158](K158-repeated-import-path.md): a repetition through `link/..` duplicated rows after the upgrade
+- [K159](K159-merged-header-cells.md): merged header cells were ignored or refused
+- [K160](K160-formatted-first-row.md): a first CSV row without plain numbers was skipped
+- [K161](K161-pandas-numbering.md): numbers that pandas adds became an axis or a row
+- [K162](K162-repeating-coordinate.md): a repeating coordinate became part of the label
+- [K163](K163-metadata-and-units.md): metadata and units were refused, or replaced the header
+- [K164](K164-compressed-first-file.md): compressing a dataset's first file lost the order of its axes
+- [K165](K165-open-import-through-link.md): an open import of 0.3.0 through a directory link was refused after the upgrade
+- [K166](K166-backup-loses-log-segment.md): the copy of a running coordinator lost a whole log segment
+- [K167](K167-restore-on-former-leader.md): a restore dropped writes that the backup held
+- [K168](K168-unconfirmed-leader-metrics.md): an unconfirmed leader exported no cluster metrics
+- [K169](K169-pandas-hdf5.md): a pandas HDF5 store was read without its column names
+- [K170](K170-other-lists.md): another list was still stored in place of the vector
+- [K171](K171-options-for-matrices.md): column options had no effect on matrices
+- [K172](K172-python-tuples-and-frames.md): Python misread named tuples and a frame of labels, and refused nullable frames
+- [K173](K173-partition-columns.md): partition columns were omitted without a message
+- [K174](K174-missing-locale.md): a locale that is not installed made UTF-8 names unreadable
+- [K175](K175-moved-coordinators.md): running workers never found coordinators that had all moved
+- [K176](K176-calls-to-hung-disk.md): one worker whose reads hung stopped repair on the healthy workers
+- [K177](K177-slow-leader.md): a leader with slow fsyncs kept leading while its requests timed out
+- [K178](K178-restored-first-machine.md): a restored first machine stops the intact group through its worker
+- [K179](K179-replace-with-other-role.md): `init --replace` ignored the role of its address
+- [K180](K180-unreadable-raft-sector.md): one unreadable sector in the Raft log defeated a forced recovery
+- [K181](K181-pipelined-request-hides-close.md): a pipelined request hid that its client had gone
+- [K182](K182-unsplit-header.md): a header without one name per column did not protect the axes
+- [K183](K183-first-row-of-words.md): a first row of unknown words or censored values was skipped as units
+- [K184](K184-number-sign-name.md): a header that starts with `# of items` counted as a comment
+- [K185](K185-misleading-refusals.md): text files were refused needlessly, or with another cause
+- [K186](K186-merged-cells-beside-labels.md): merged header cells were still ignored in four layouts
+- [K187](K187-numbered-names.md): numbered names in another notation were read by position
+- [K188](K188-chance-reordered-copy.md): independent files of small integers were refused as reordered copies
+- [K189](K189-parallel-copies.md): parallel imports omitted or refused files with equal contents
+- [K190](K190-missing-first-file.md): the search for a dataset's first file failed or gave up
+- [K191](K191-old-command-commits-old-chunks.md): a command of 0.3.0 committed misread chunks after the cluster's upgrade
+- [K192](K192-damaged-manifest-copies.md): damaged copies of a manifest were not replaced
+- [K193](K193-damaged-epoch-file.md): a damaged `raft/epochs` undid a repeated forced recovery
+- [K194](K194-new-calls-to-hung-disk.md): a build that needed a hung disk held up other datasets
+- [K195](K195-manifest-loads.md): batches displaced small queries whose manifest was evicted
+- [K196](K196-long-vectors-in-overload.md): batches displaced queries with long vectors while the small pool was half full
+- [K197](K197-damaged-record-copy.md): a damaged copy of a Raft record was never rewritten
+- [K198](K198-added-voter-lacks-removals.md): a coordinator could become a voter without knowing the recorded removals
+- [K199](K199-leftover-test-restore.md): the directory of a finished test restore superseded the original's catalog
+- [K200](K200-one-file-hangs.md): one file whose reads hung stalled builds, verification and the scrubber
+- [K201](K201-manifest-on-hung-disk.md): every query timed out on a node whose hung disk blocked a manifest
+- [K202](K202-parallel-first-imports.md): parallel first imports stored swapped axes
+- [K203](K203-two-new-versions.md): `--skip-imported` stored two versions of a file if both were new
+- [K204](K204-repetition-with-read-option.md): a repetition with another read option duplicated rows
+- [K205](K205-late-commit-after-repetition.md): the late commit of a killed command duplicated its repetition
+- [K206](K206-refusals-without-twin.md): unambiguous files of release 0.3.0 were refused
+- [K207](K207-quoted-empty-field.md): an empty field in quotes was dropped between spaces
+- [K208](K208-empty-column-as-decimal-comma.md): the comma of an empty column was taken for a decimal mark
+- [K209](K209-abandoned-python-write.md): a Python write that had raised could take effect much later
+- [K210](K210-refusal-after-unavailable.md): a write that got 503 and then 401 was reported as refused
+- [K211](K211-unconfirmed-long-call.md): a long call never ended after its node lost power
+- [K212](K212-numbers-in-names.md): `400` and `400.0` counted as unrelated names
+- [K213](K213-unreadable-record.md): an unreadable record kept a coordinator from starting although its copy was intact
+- [K214](K214-verify-omits-unindexed-input.md): `verify` accepted a restore that had lost the rows imported since the last build
+- [K215](K215-upload-through-hung-disk.md): a worker with a hung disk failed the uploads that it only had to forward
+- [K216](K216-truncated-log-backup.md): a kill during a rejoin truncated `raft/backup`
+- [K217](K217-relaxed-text-checks.md): relaxed text checks misread files
+- [K218](K218-valid-files-with-twins.md): valid text is refused for the form of a misread file
+- [K219](K219-similar-independent-files.md): `--skip-imported` refused independent sorted or sparse files
+- [K220](K220-concurrent-file-change.md): `--skip-imported` misreported a concurrent import or removal
+- [K221](K221-default-names-commit.md): parallel imports of frames with default names were 40 times slower
+- [K222](K222-small-temporary-directory.md): `--skip-imported` crashed with a small temporary directory
+- [K223](K223-dashboard-layout-shift.md): a click missed its button while the dashboard loaded
+- [K224](K224-unseen-conflict.md): a recovery that was forced after a conflict counted as abandoned
+- [K225](K225-forced-recovery-as-root.md): a forced recovery as root left files that the coordinator could not use
+- [K226](K226-mismatched-authority-key.md): `init --add` and `init --replace` signed with a key of another authority
+- [K227](K227-identical-commands.md): identical parallel commands refused their own file
+- [K228](K228-database-rows.md): Python read `sqlite3.Row` by position
+- [K229](K229-repeated-byte-order-mark.md): a repeated byte order mark became part of a label
+- [K230](K230-uninspected-load.md): a `load` through the API stored truncated, swapped and nonexistent rows
+- [K231](K231-explicit-column-order.md): `--vector-column` swapped known axes beside a new name
+- [K232](K232-skipped-acknowledgement.md): repeating an interrupted `--skip-imported` command did not acknowledge its import
+- [K233](K233-float-column-names.md): Python ignored the order of the column names 0.0, 1.0, 2.0
+- [K234](K234-repeated-numeric-header.md): a repeated header of numbers became a row
+- [K235](K235-incomplete-procedures.md): the backup, restore and drain procedures omitted conditions
+- [K236](K236-one-hung-write.md): one hung fsync stopped all repair on its worker
+- [K237](K237-hung-reads-exhaust-pools.md): hung reads blocked uploads, and scans of other datasets
+- [K238](K238-several-hung-files.md): hung reads of several files exhaust a thread pool
+- [K239](K239-files-of-a-lost-dataset.md): the files of a lost dataset outlive the deletion of its namesake
+- [K240](K240-under-replicated-during-drain.md): a drain briefly reports replicated files as under-replicated
+- [K241](K241-audit-result-omissions.md): the audit log did not say which version was verified
+- [K242](K242-verify-calls-intact-version-invalid.md): `verify` called an intact version invalid
+- [K243](K243-activation-of-down-workers.md): a reachable worker with a failed disk answered from the previous version
+- [K244](K244-repair-target-without-peers.md): a live worker that could not reach its peers stalled repair
+- [K245](K245-later-column-names.md): queries ignored the column names of a later import
+- [K246](K246-empty-input-path.md): an empty path imported the working directory
+- [K247](K247-selected-and-ignored-column.md): `--vector-column` silently overrode `--ignore-column`
+- [K248](K248-unreadable-first-header.md): an S3 failure skipped the check of the column order
+- [K249](K249-shifted-columns.md): a sliding window and swapped columns have the same form
+- [K250](K250-relaxed-titles.md): accepted titles and metadata dropped a row or replaced the header
+- [K251](K251-progress-before-an-error.md): a test failed when a scan was slow enough to show its progress
+- [K252](K252-rare-refusals.md): two checks of columns refuse rare valid files
+- [K253](K253-verify-of-a-retired-version.md): `verify` without a version got 404 for an existing dataset
+- [K254](K254-orphaned-files.md): a forced recovery deleted an acknowledged import
+- [K255](K255-query-form-grammar.md): the query form searched for the digits in any text
+- [K256](K256-slow-worker.md): one slow disk or link set the pace of a build
+- [K257](K257-retry-storm.md): clients that time out and retry sustained an overload
+- [K258](K258-rolling-restart.md): a rolling restart overloaded the cluster
+- [K259](K259-system-call-filter.md): the systemd unit refused `mincore`
+- [K270](K270-abandoned-recovery-blocks-restart.md): an abandoned recovery blocked the restart of the other coordinators
+- [K275](K275-adoption-of-a-test-cluster.md): the original workers adopted a test cluster
+- [K276](K276-mixed-frame-rounding.md): a data frame hides the rounding of some integers above 2^53
+- [K360](K360-lost-codebooks.md): an index file is lost together with its codebooks
+- [K400](K400-replacement-cascade.md): one replacement of row files causes others

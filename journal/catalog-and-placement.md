@@ -60,3 +60,28 @@ the first needs a deletion that overlaps a check or a commit of the same file.
 | A read-only disk has free space | The leader waited forever for the worker to fetch a damaged file again | While a file is missing, each pass creates an empty one, and reports no space if that fails | `FailedDiskTest` |
 
 The empty file missed a disk that fails only writes, and one that hangs; [disk-failures](disk-failures.md) replaced it.
+
+## The resulting rules
+
+The catalog states where each file should be, and each worker makes its disk match: it fetches what is absent or damaged
+and deletes what is no longer listed. Every read is checksummed, and a scrubber rereads all files. A marker file keeps
+known damage across restarts.
+
+- **Placement.** Each worker belongs to two copysets for input and four others for index files, so a lost worker's partitions go to about
+  four peers and its queries to about eight. Copysets span zones and avoid neighbouring names. A write needs two
+  zones, and repair adds the third.
+- **Repair.** The leader lists a new replica when a worker has been silent for five minutes or is draining, or when a
+  file lacks a zone. It chooses the worker with the fewest bytes in that zone, and drops the
+  old replica only after three others have confirmed the file. Each replica is fetching, failed or confirmed, according to
+  its worker's heartbeat and the revision that listed it. An index file or manifest that has lost every copy is rebuilt bit for
+  bit, and a lost row file is refilled in the background.
+- **Lost input.** A chunk that has lost every replica is reconstructed from row files.
+  `cluster.repair` holds this logic.
+- **Deletion.** An edit file lists the ids of one deletion. Workers mask them in every version, and builds skip them. Once no version has
+  the rows, the leader has their chunks replaced. `cluster.{deletion,edit,erasure}` hold this logic.
+- **Garbage collection.** A file is deleted only when a committed catalog shows that nothing refers to it. A file that
+  was ever served is kept 60 s longer, which exceeds the query timeout. A file with rows is deleted only after the leader has
+  found them in newer row files, or had their input checksummed and, if necessary, restored. A node that sees a restored or recovered catalog first marks the
+  files that it lacks as orphaned.
+
+file-formats.md has the byte layouts, and guarantees.md the promises and their tests.

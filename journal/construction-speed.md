@@ -106,7 +106,7 @@ confines its value to a sixteenth of the leaf's box. Bytes for a row's 64 values
 | The same without padding, which needs an index of records | 168 | 188 | 183 |
 
 Floats are dense near zero, so a width per axis fails wherever a box spans zero. A width per cell pays 32 bits only in that cell.
-[docs/file-formats.md](../docs/file-formats.md#shard-file-of-010) has the layout. The encoder checks that each offset fits and otherwise
+`PackedLeafReader` has the layout. The encoder checks that each offset fits and otherwise
 stores the leaf raw, so exactness does not rest on the analysis of rounding.
 
 | 2M rows | Raw | Packed |

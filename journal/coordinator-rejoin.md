@@ -351,3 +351,17 @@ so these are upper bounds. Start times include the JVM. The first run preceded t
 The second run also paused the leader and then all members for 65 s, and ended with 20 rounds of random `SIGKILL`. No
 member exited during a pause, and every member had all 22,665 acknowledged commands. Loss of unsynced writes was not
 tested: the tests simulate a power loss by damaging files.
+
+## Queries without a leader
+
+If all nodes restart and one of three coordinators, or two of five, do not return or have hung disks, no leader is elected. Writes and status reads get 503
+until you start a missing coordinator or replace it with an empty one, which loses nothing. Do not force a recovery.
+
+Queries resume by themselves, and the nodes report `ready`. A coordinator replays its stored log up to the last revision that a node has
+applied or that a log proves to be committed. That needs replies from a majority of all nodes and of the workers, and intact logs on a majority of the coordinators. It refuses, and logs why,
+if its log lacks such a revision. A version that no node had received when the power failed may appear only once there is a leader.
+The upgrade from 0.1.0 also needs one.
+
+An election needs three fsyncs in sequence within its timeout. That is 1 to 2 s, or up to 30 times more while a coordinator measures slow fsyncs.
+Under a slow leader that stays, a write takes up to four fsyncs and a status read up to eight.
+`RejoinModelTest` explores larger bounds with `-Dgngtree.model.large=true`, which takes minutes and a 3 GB heap.

@@ -42,3 +42,38 @@ election listed four of five healthy workers as down.
 | Count a node as alive until its timeout | Rejected: every election would revive the dead nodes for five seconds, and scripts that wait for a healthy cluster would proceed. |
 | Wait until every node has been heard or has timed out | Rejected: the dead leader times out after 15 s at 400 nodes, and the call after 10 s. |
 | Wait for one heartbeat interval, and report the rest as `heartbeat_pending` | Chosen. On loopback, only the old leader was ever shown as unknown, after a kill and after a pause (one run each). |
+
+## The resulting rules
+
+### Stragglers
+
+A healthy worker finishes late when it waits for a slow peer or takes over its tasks. The timeline therefore compares the
+steps that involve no other node: scanning partitions, and building, writing and syncing shards. A straggler takes over
+twice the median time for them, or over 1.4 times if it also finishes late. A delay counts from 5% of the build's duration
+and at least 0.5 s. A slow network makes no straggler; it shows as long `Pull` and `Replicate` tasks.
+
+Nodes keep the tasks of their last four builds in memory. A worker that is unreachable, or has restarted since the build
+began, is marked as missing data.
+
+### Query form
+
+Changing the query or the selection removes the answer and discards a pending one. An answer is marked once a newer
+version exists. A page that is opened while there is no leader cannot list the datasets; type the name to search one.
+
+| A vector may be | Example |
+|---|---|
+| Numbers separated by commas, semicolons and spaces, by tabs, or by line breaks | `0.5, 1.25`, `0.5 1.25`, a row or column of a spreadsheet |
+| The same with decimal commas, if they are quoted or no comma separates them | `0,5;1,25`, `"0,5","1,25"` |
+| Either in brackets, braces or parentheses | `[0.5,1.25]`, `[[0.5 1.25]]`, `(0.5, 1.25)` |
+| Printed by NumPy or PyTorch | `array([0.5, 1.25], dtype=float32)`, `tensor([0.5, 1.25])`, `[np.float32(0.5)]` |
+
+The form refuses everything else, such as thousands separators and formulas, and text with two readings, such as `0,05`,
+`1,000` or `0,5, 1,25`.
+
+### Security and load
+
+The page loads nothing from another origin, and keeps the token in the tab's session storage. Its
+Content-Security-Policy forbids inline scripts and styles and, through Trusted Types, turning a string into markup.
+
+A visible tab asks every node for its query counters every 3 s. During a build it also collects their profiles, every 2 s
+for up to 40 workers and every 20 s for 400. Open it on a coordinator to keep that work off the workers.

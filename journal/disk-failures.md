@@ -42,3 +42,29 @@ system frozen by `fsfreeze`. All six builds had one digest, and the last passed 
 | After the thaw | 4 | 0 |
 
 A device that hangs only on reads of some blocks passes the probe. Hedging then hides it, and nothing repairs those files.
+
+## The resulting rules
+
+Restart a stopped node with the command that started it. No step depends on how it stopped.
+
+| Situation | What happens | What to do |
+|---|---|---|
+| A worker is down | Queries use the other replicas and builds use the other workers. After `repair_delay_seconds`, which a leader change does not restart, its replicas are recreated elsewhere. Imports and builds need one live worker per replica, so with only three workers they wait, and name the one that is down | Restart it |
+| A worker's disk is empty, replaced or restored from a copy | The worker fetches what it lacks and deletes what is obsolete | Start it under the same name |
+| A worker is gone for good | As for a worker that is down | `gngtree node remove NAME`, which starts the repair at once |
+| A removed worker starts again | It is refused and exits. After its readmission, a file of which it holds the only readable copy is copied from it; it deletes its other files a minute later | `gngtree node add NAME`, then start it |
+| A file is corrupt or truncated | The read fails its checksum, another replica serves it, and the file is fetched again | Nothing. Rebuilds read little of the older chunks, so they find deleted ones and the scrub finds damaged ones; `gngtree verify` finds all such files at once. Of a manifest it reads the three replicas, and the scrub finds the other nodes' copies |
+| Every copy of a manifest is lost | A node that has it in memory writes it back. Otherwise that version gets 503 until the leader has recomputed it from the input | Nothing |
+| A row file is lost or damaged | Queries and builds read those rows from the input chunks, which is slower, until the worker has refilled the file | Nothing |
+| Every replica of an index file is lost | Queries that need it fail with 503 until it is rebuilt, bit for bit, from the input | Nothing |
+| Every replica of an input chunk is unreachable | Queries that need its rows from a shard without a row file get 503. A build that needs it waits and says why | Bring one of the workers back |
+| Every replica of an input chunk is lost | It is restored from the row files, and builds and drains continue | Nothing, unless `verify` or a build reports missing ids |
+| A disk is full | The worker takes no new files and keeps serving. A build that does not fit waits and says why. If no replica of a chunk has the space to sort it, one moves to a worker that has | Add workers, delete a dataset or lower its retention |
+| A write fails despite free space, as over a quota or a file size limit | Until 15 s after the last failure, `usable_disk_bytes` is at most the size that the file had reached, and repair chooses another worker | Raise the limit |
+| A live worker cannot reach the other workers | After 20 s of failed fetches it logs a warning, and repair adds another worker, from another zone if possible. Repair tries six workers per file | Restore its connections |
+| A disk fails reads or writes under a running worker | Each file that then fails a read or the next scrub is recreated elsewhere, and `node list` shows 0 `usable_disk_bytes` meanwhile | Stop the worker, replace the disk and start it under the same name |
+| A worker's disk hangs, or fails only reads | Every 5 s a worker writes, fsyncs and reads one byte. While that is over 30 s late or the read fails, the worker sends no heartbeats and counts as down. Until then, steps that need its disk wait for their duplicates on other workers | The same, unless the disk recovers |
+| A read of a file hangs | After 30 s the worker logs the file's name, refuses to read it, and counts as down until the read ends. Its other last replicas give 503 too once four files hang, or hung reads hold all disk or search threads | Stop the worker, move that file out of `blobs`, and start it |
+| One write, fsync, rename, deletion, directory listing or free space query hangs | The same after 60 s. A write or fsync gets another second per MiB of its file. In a cluster of up to three workers, imports then get 503 and builds wait, even if nothing needs that file. With one worker, `verify` gets 503 too | Restart the worker |
+| A minority of the coordinators is down | The rest elect a leader, and a running build resumes. If the rest restart too, only queries may continue | Restart them |
+| A majority of the coordinators is down | Queries, scans, rows, tree nodes and `node status` continue on nodes that are running, while most workers are connected. Requests that need the leader get 503, as do queries sent to a node that has since restarted | Restart them |

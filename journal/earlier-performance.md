@@ -18,7 +18,7 @@ machines are those of [performance.md](../docs/performance.md#hardware), with AV
 | B8 | [5% of the workers lost](#overload-and-failures) | 1.15x | Met in one run: 1.05x | | Small |
 | B9 | [5M rows on each of eight 8-core workers](#rebuilds) | 8 s | **Missed:** 13 to 30 s | | Small, with 8 cores |
 | B10 | [Eight workers on one machine](#rebuilds), against the baseline | 2x, in the worst run too | **Missed:** 1.5x; 0.67x | | Large |
-| B11 | [Peak disk](operations.md#disk-space) against the input | 8x | **Missed:** 10.1x, calculated | | |
+| B11 | [Peak disk](../docs/operations.md#disk-space) against the input | 8x | **Missed:** 10.1x, calculated | | |
 | B12 | [B3 under the standard load, and beyond saturation](#overload-and-failures), against no load | 1.15x; 3x | **Missed:** 1.2x on `skewed`, 1.4x on `manifold`; 3.1x | | Small |
 | Q1 | [p99](#queries) at B3: idle, and during a build | 100 and 250 ms | **Missed:** 244 to 487 ms, and 662 to 1,546 ms | | Small |
 | | [p99 at B1](#two-billion-rows) | 100 and 250 ms | **Missed:** 858 and 5,349 ms | | Small |
@@ -276,7 +276,7 @@ were equal. Subtrees have about 5,000 rows; large ones have up to 500,000, as on
 | | Narrow | 65.6, 53.4, 71.6 | 9.0, 6.2, 8.5 | 0.12 to 0.14 | 0.12 to 0.14 | 49.5, 41.6, 53.7 |
 
 **On a builder, Q5 is met for partial boxes and missed for cubes. On another replica it is missed for both.** A builder has an exact
-[cell file](../docs/file-formats.md#cell-file). Another replica has a decoded one (`--cells DECODED`), or for `uniform` scans its unrotated codes (`--cells NONE`), which
+[cell file](../docs/file-formats.md). Another replica has a decoded one (`--cells DECODED`), or for `uniform` scans its unrotated codes (`--cells NONE`), which
 with AVX2 takes 1.3 to 1.6 times the release's time. That column reads rows locally, whereas a replica without a row file reads them over the network.
 
 Encoding an exact cell file takes about 50 ns per row. [The journal](box-cells.md) has the gain of each change.

@@ -131,7 +131,7 @@ leader. Here it lost power, was cut off one way, was paused and had its clock mo
 
 | Commit | Faults | Exchanges | Answers | Digests | Appends | File comparisons | Violations |
 |---|---|--:|--:|--:|--:|--:|--:|
-| `5941c5a` | The schedule in [guarantees.md](../docs/guarantees.md#result-on-separate-machines), 450 s | 43,113 | 26,151 | 18 | 58 | 1,713 | 0 |
+| `5941c5a` | The [schedule below](#result-on-separate-machines), 450 s | 43,113 | 26,151 | 18 | 58 | 1,713 | 0 |
 | `5941c5a` | Power loss three times on all 12 machines and once on all workers, 220 s | 24,621 | 5,833 | 5 | 17 | 951 | 0 |
 | `71b41fc` | The schedule, 450 s | 41,563 | 26,084 | 26 | 52 | 2,041 | 0 |
 | `64d6d1f` | The schedule, 450 s | 40,161 | 25,877 | 25 | 48 | 1,804 | 0 |
@@ -209,3 +209,243 @@ The plan now decides: that bug fails 7 of 100 seeds, and the product passes 400 
 
 The two known deletions of last copies were not hidden by this exception. The check never drained, removed or restarted a worker after the loss;
 `LostChunkTest` does.
+
+## Promises and their tests
+
+The history checker tests the properties of [guarantees.md](../docs/guarantees.md) that are named in capitals. Each has a minimum number of cases, so a run in which little succeeded fails.
+The extended workload (`record --extended`, `ExtendedWorkloadIT`) adds labels, batches, pages, filters, candidates, removals and schedules. The other promises have these tests.
+Lower-case names are [checks of the simulation](simulation.md#faults-and-checks).
+
+| Promise | Tests |
+|---|---|
+| `DELETED_ROWS` | Also `DeletionTest`, `UpdateTest`, `DeletionFaultTest`, `DeletionIT` |
+| G1 | `AgeHistoryTest` |
+| G2 | `query-timeout` |
+| G3 | `QueryFeaturesTest`, `QueryLimitsTest`, `SlowClientTest` |
+| G4 | `digest`, `QueryFeaturesTest` |
+| G5 | `read-lease`, `ReadLeaseTest` |
+| G6 | `RepeatedRequestTest` |
+| G7 | `GngTreeClientTest`, `test_connection.py` |
+| G8 | `StoredSchemaTest`, `ConcurrentImportIT`, `DirectLoadIT`, `InvalidImportIT` |
+| G9 | `FileAdmissionTest`, `RepeatedImportIT`, `ConcurrentImportIT`, `StoredReleaseIT` |
+| G10 | `ImportIT`, `FileAdmissionTest`, `StoredReleaseIT`, `LabelsAndFilesTest` |
+| G11 | `ImportSpaceTest` |
+| G12 | `UncommittedChunkLossTest` |
+| G13 | `ErasureTest`, `UpdateTest`, `DeletionFaultTest`, `DeletionIT` |
+| G14 | `ExportTest`, `DeletionFaultTest`, `ExportIT` |
+| G15 | `file-deleted`, `storage-converges`, `ReturningWorkerTest` |
+| G16 | `InputBalanceTest`, `replica-dropped` |
+| G17 | `FailedDiskTest`, `HungDiskTest` |
+| G18 | `LabelsAndFilesTest`, for a label file |
+| G19 | `StoredReleaseIT` |
+| G20 | `StaleDiskTest`, `MembershipTest` |
+| G21 | `StaleQuorumTest`, `MessageGateTest`, and the [exhaustive model](coordinator-rejoin.md#exhaustive-model) |
+| G22 | `LostHistoryTest` |
+| G23 | `QuorumReadTest` |
+| G24 | `BackupRestoreIT`, `AdoptionTest`, `AbandonedRecoveryTest`, `MembershipTest`, `OrphanedFilesTest` |
+| G25 | `LostDeletionTest` |
+| G26 | `LateHeartbeatTest` |
+| G27 | `BuildQueueTest`, `SlowWorkerTest` |
+| G28 | `SmallLeafIT`, `LocalBuilderTest`, `LeafSizeLimitTest`. None measures the pools' fractions of the heap |
+| G29 | `QueryAdmissionTest`, `QueryAdmissionQueueTest`, `ReducedCapacityTest`, `RefusalThrottleTest`, `SearchSchedulerTest`, `SlowClientTest` |
+| G30 | `DisconnectedClientTest` |
+| G31 | `RestartedWorkerTest` |
+| G32 | `SearchSchedulerTest`, `SystemSchedulerTest`, `ProcessorReservationTest`, `BackgroundReservationTest`, `ScatterTest` |
+| G33 | `MemoryBudgetTest`; `MemoryOverloadIT`, with 512 MiB heaps and nearly empty caches |
+| G34 | `TokenTest`, `AccessControlTest` |
+| G35 | `TransportSecurityTest`, `RaftPortTest`, `NodeRemovalTest`, `RemovedNodeIT` |
+| G36 | `AuditLogTest` |
+
+The process tests run 3 coordinators and 6 workers in 3 zones, with TLS and 18 clients.
+
+### One node
+
+`SingleFaultIT` injects each fault into a worker and into the leader. While the fault lasts, an append must be
+acknowledged, a build must commit, and no query may fail on another node. A fault begins at one of seven moments: during
+an import, or in the scan, train, partition, shards, commit or activate phase of a build.
+
+| Fault | How it is injected |
+|---|---|
+| Kill, pause | `SIGKILL`, `SIGSTOP` |
+| Power loss | `SIGKILL`, and every write that no fsync followed is discarded |
+| Partition: two-way, inbound, outbound | A proxy between each pair of nodes holds the traffic. Clients still reach the node. |
+| Packet loss | The proxy delays 10% of the segments by retransmission timeouts, and resets some connections |
+| Clock jump | The wall clock moves by 5 hours, forwards or backwards |
+| Slow disk, full disk | Each fsync takes 500 ms; each write fails with `ENOSPC` |
+| Corrupt or truncated files | All blobs of a running worker, or all Raft files of a coordinator across a restart |
+| Empty disk, old disk | The node restarts with no files, or with a copy from earlier in its last run |
+
+### Several nodes, and maintenance
+
+| Fault | Outcome | Test |
+|---|---|---|
+| Two workers that share a shard, or one zone with the leader, down | Queries and builds continue | `OutageIT.servesQueriesWithoutTwoWorkersOrOneZone` |
+| All coordinators down | Queries continue on the running workers, while a majority is connected | `OutageIT.servesQueriesWithoutCoordinators` |
+| Two coordinators down, and a worker has missed an activation | It learns of the version from its peers; queries continue | `OutageIT.servesQueriesOnAWorkerThatMissedActivations`, `MissedActivationTest` |
+| The leader and a worker paused for 70 s, waking after the commit | Queries and builds continue, and both rejoin | `OutageIT.toleratesLongPauseThatEndsAfterCommit` |
+| The leader killed in the middle of a slow or a waiting build | Progress keeps its high-water mark | `OutageIT.keepsProgressWhenLeaderChanges`, `keepsProgressWhenLeaderChangesWhileBuildWaits` |
+| All nodes killed, or losing power, at once | Nothing acknowledged is lost, and open builds commit | `OutageIT.losesNothingWhenAllNodesAreKilled`, `losesNothingWhenAllNodesLosePower` |
+| Two builders, or a builder's zone, killed directly after a commit | No query fails; the other replicas read rows from the input | `OutageIT.servesQueriesWhenBuildersAreKilledAfterCommit` |
+| All replicas of an index file unreachable | Queries that need it get 503; the build waits and says why | `OutageIT.failsExplicitlyWhileAllReplicasAreUnreachable` |
+| All workers' disks full | Queries continue; the build waits and says why | `OutageIT.waitsWhileAllWorkerDisksAreFull` |
+| A coordinator returns with an old or empty disk while the leader is down and the third lags | It does not vote until the leader returns | `StaleCoordinatorIT` |
+| The leader and a worker killed at a schedule's due time | One build; batches, pages and labels continue | `ExtendedWorkloadIT.runsScheduleOnceWhenLeaderAndWorkerAreKilledAtDueTime` |
+| All nodes losing power after a file removal | Labels, the removal and the schedule remain | `ExtendedWorkloadIT.keepsLabelsRemovalsAndScheduleWhenAllNodesLosePower` |
+| All replicas of an index file destroyed | It is rebuilt bit for bit | `MaintenanceIT.rebuildsShardThatLostAllReplicas` |
+| All replicas of an input chunk destroyed | It is restored bit for bit from the row files, which no drain, removal, retirement or upgrade deletes before | `LostInputIT`; in the simulation, `LostChunkTest` and `MigrationTest` |
+| Three workers lost for good, one after another | Replicas are recreated in between | `MaintenanceIT.repairsReplicasOfDeadWorkers` |
+| Two workers added; three drained and removed | No query fails | `MaintenanceIT.movesAllDataFromDrainedToAddedWorkers` |
+| Every coordinator replaced in turn | No query fails on a worker | `MaintenanceIT.replacesEveryCoordinator` |
+
+### Gaps
+
+The emulated power loss keeps file creations, renames and deletions; the simulation discards them.
+No real-process fault test covers the following.
+
+| Area | Not covered under faults |
+|---|---|
+| Imports | Concurrent appenders, resuming an import, duplicate fingerprints, and workers that read S3 or a format other than `.fbin` |
+| Datasets | Deletion, a changed retention, and the erasure of a removed file from the disks |
+| Queries | `timeout_seconds`, `explain`, `too_many_hits`, `scan`, tree nodes, overload, and plans other than the default. Relays, which need over 64 workers, ran only in the 400-worker run. |
+| Builds | Execution plans other than the default; schedules with a time zone |
+| Disks | Read errors, a read-only disk, and a disk that hangs |
+| Cluster | Five coordinators, forced recovery, a coordinator at a new address, the rotation of tokens, and the audit log |
+| Clients | The Java and Python clients: the recorder sends HTTP requests and fails over by itself |
+
+### Other acceptance tests
+
+| Test | Shows |
+|---|---|
+| `DigestIT` | One digest for the local build and 1, 3 and 8 workers; 1, 7 and 64 partitions; 1 to 7 threads; AVX-512, AVX2 and scalar kernels; a killed worker or leader. Another seed gives another digest. |
+| `InvalidImportIT` | NaN, infinity and a truncated file are refused with file and row, a wrong dimension with the file, and the dataset is unchanged. |
+| `FingerprintIT` | 80,000 real descriptors on 8 workers verify, and 500 probes equal the full scan for each query type. It runs if `-Dgngtree.fingerprints` names the directory with `fingerprint-kaze-base.fbin` and `fingerprint-kaze-queries.fbin`. |
+| `DemoIT` | `gngtree demo` succeeds. |
+| `ArchitectureTest` | Modules and packages depend one way. Cluster logic uses no clock, thread, socket or file directly. |
+
+### Running the tests
+
+```sh
+./run-tests                                 # everything; below 8 cores, a subset of the fault suite
+./run-tests -Dgngtree.faults.all=true       # all fault scenarios on any machine; false selects the subset
+./run-tests -DexcludedGroups=fault          # without the fault suite
+./run-tests -Dgngtree.faults.moments=7      # each single fault at all seven moments, on both roles
+system-tests/run-planted-bugs [NAME...]     # patches a copy of the sources with a bug, and expects a violation
+```
+
+The fault suite needs Linux and `cc`, which compiles an `LD_PRELOAD` library; it does not need root. It runs one cluster
+per three cores. By default each single fault gets 2 moments per role with 16 or more cores, and otherwise 1. Each
+scenario leaves its node logs, `timeline.txt`, `history.jsonl` and `report.txt` in `system-tests/target/runs/`.
+
+The 41 real-process tests took 7 min 15 s on a 32-core AMD EPYC machine that was also running other work. On two
+cores a scenario takes minutes, and there are 31. A machine with fewer than 8 cores therefore runs these 12 by default,
+unchanged; all of `.ci/run` then took 76 minutes on two cores (`ac4cca8`). Each is checked for every property of its workload.
+
+| Scenario | Chiefly tests |
+|---|---|
+| `SingleFaultIT`: kill, pause, two-way partition | P1 and P4: builds commit, with the same digest |
+| `SingleFaultIT`: corrupt or truncated files | P2 and P3 |
+| `OutageIT.servesQueriesWithoutTwoWorkersOrOneZone`, `servesQueriesWithoutCoordinators` | P1: the previous version keeps serving |
+| `MaintenanceIT.rebuildsShardThatLostAllReplicas` | P1, P2 and P4: immutable files |
+| `OutageIT.failsExplicitlyWhileAllReplicasAreUnreachable` | P3: no partial answer |
+| `OutageIT.losesNothingWhenAllNodesLosePower`, `StaleCoordinatorIT` with an old disk | P5: durability |
+| `OutageIT.keepsProgressWhenLeaderChanges` | P5: progress |
+| `ExtendedWorkloadIT.runsScheduleOnceWhenLeaderAndWorkerAreKilledAtDueTime` | The extended workload |
+
+The planted bugs are a skipped fsync, a shard dropped from the commit or from the search, a partial answer, a progress
+reset, an early vote and a schedule request whose key is ignored. The checker catches all seven. `HistoryCheckerTest`,
+`RebuildCheckTest` and `ExtendedCheckTest` cover the checker in seconds, with falsified histories.
+
+### Result on separate machines
+
+At commit `4017c12`, 3 coordinators and 9 workers in 3 zones ran on 12 one-core machines with TLS, while 60 clients and
+the extended workload ran on a million rows for 450 s. **Every property held** in the 41,527 recorded exchanges, which
+include 26,120 answers, 22 digests, 62 appends and 9 scheduled builds.
+
+| Faults | Applied to |
+|---|---|
+| Power loss, with unsynced writes dropped | One worker; each coordinator in turn; all coordinators; all 12 machines |
+| Partition | Two workers; one zone; one way from a worker and each coordinator in turn |
+| Pause of 69 s | A worker and the leader together |
+| Clock jump, during the pause | The new leader by a day; a worker by minus an hour |
+| Machine destroyed and replaced by an empty one | A worker and the leader together |
+| 10% packet loss; a disk limited to 30 operations and 3 MiB per second | One worker each, during the replacement |
+
+Until all 12 machines lost power, no query failed on a node outside the fault, and each of 18,734 queries succeeded on
+some endpoint, except for 19 that asked for a retired version. The first answer came 28 s after that power loss.
+
+These machines keep direct writes and never tear a 4 KiB block, so their power loss tests the fsync of the Raft log and
+of file metadata more than that of bulk data. A million rows do not fill a worker's heap, so the run does not test the
+memory bounds.
+
+At commit `ca1a990`, 20 randomly chosen workers of 400 were killed during a rebuild of 2 billion rows, while 60 clients
+queried. The build committed with the digest of the undisturbed build and passed `verify`. In the 10,976 recorded exchanges,
+each of 6,949 queries succeeded on some endpoint and equalled the checker's scan, and progress never went backwards.
+
+### Checking a cluster on separate machines
+
+`system-tests/history` needs the checkout's scripts, a JDK, and the jars that `mvn -DskipTests package` leaves in
+`cli/target/lib` and `system-tests/target/lib`. The recorder creates its own dataset, and injects no faults.
+
+```sh
+system-tests/history record --endpoint https://w0:7400,https://w1:7400,... \
+  --token-file config/admin.token --ca-certificate config/ca.pem \
+  --clients 60 --rows 1000000 --duration-seconds 300 --output history.jsonl
+
+sha256sum data/blobs/[0-9]* > w0-before.txt   # on the workers, at any times during and after the run
+
+system-tests/history check history.jsonl --listing w*.txt --available 1799294615:1799294700
+```
+
+Inject faults after the recorder prints `clients started`, and end them when it prints `clients stopping`. It then waits
+for the open calls and builds, and reads the final state. The check prints the cases of each property and exits with 1
+unless all pass.
+
+`--extended` adds five clients for the extended workload. With `--worker-file`, the workers also import a file that
+each of them holds at the same path, within its `GNGTREE_IMPORT_SOURCES`:
+
+```sh
+gngtree generate /mnt/lab/rows.fbin --count 2000 --distribution skewed --seed 1     # --append-rows and --seed
+system-tests/history record ... --extended --worker-file /mnt/lab/rows.fbin
+```
+
+| Option of `check` | Meaning |
+|---|---|
+| `--available START:END[:URL,...]` | Between these Unix seconds, each query must succeed on some endpoint, and each attempt on the listed ones. Repeatable. |
+| `--listing FILE...` | Hashes for `IMMUTABLE_FILES`. Leave out files that you corrupted. |
+| `--allow-damaged-files` | Every replica of some file was destroyed, so `verify` may fail before the final audit. |
+| `--allow-failed-builds` | Input was destroyed, so a build may fail with an error. |
+
+The checker regenerates the rows instead of storing them. It makes one pass over them for all answers, and one local
+build per committed build, which needs temporary disk space for a copy of the rows.
+
+A history is JSON Lines. The first line holds `format`, `format_version`, `dataset`, `dimension` and the kind of
+workload. Every other line is one HTTP exchange: `client`, `call_id` (shared by the attempts of one request), `endpoint`, `invoked_micros`,
+`completed_micros`, `request`, `status` (0 if no reply arrived), and `reply` or `transport_error`.
+
+### Checking one large rebuild
+
+`record-rebuild` works on a dataset from one unsorted `dataset generate` whose latest version was built without faults.
+It submits that build once more, with concurrent and later duplicates of the submission, while 60 clients send up to 50
+queries per second and three more read the progress. Five seconds after the commit it verifies the new version and ends.
+
+```sh
+system-tests/history record-rebuild --endpoint https://w0:7400,https://w1:7400,... \
+  --token-file config/admin.token --ca-certificate config/ca.pem \
+  --dataset prints --rows 2000000000 --distribution skewed --seed 1 --output rebuild.jsonl
+
+system-tests/history check rebuild.jsonl --available 0:9999999999     # needs no cluster
+```
+
+Inject faults after the recorder prints `submitted build`; it also prints each phase. Killed workers may be endpoints
+and may stay down. The recorder refuses at once if the row count or the values of the last row differ from the options.
+
+| Difference from `record` | Reason |
+|---|---|
+| The digest's reference is the earlier build with the same rows, seed and leaf size. | A local build would need a copy of the rows. |
+| `DURABLE_APPENDS` has no minimum, and one build is enough. Row counts are still checked. | Nothing is appended. |
+| No query pages through all rows. | It would read the whole version. |
+| Clients avoid an endpoint whose last exchange had no reply, until it answers a status read. | Timeouts would lower the load. |
+
+Every answer is still compared with the checker's own scan, which regenerates the rows once on all cores.
+With the default 200 probes it took 3.3 CPU seconds per million rows (measured on 60M rows, AMD EPYC), of which a quarter
+does not depend on `--probes`. For 2B rows on 32 cores that extrapolates to 3.5 minutes.

@@ -57,3 +57,22 @@ its leadership, but already while the workers registered.
 
 Registering the 400 workers took 5.3, 5.7 and 7.5 s on an unshared core, against 4.9, 5.0 and 5.0 s before. That is not explained.
 The emulated workers share one address, so the benchmark does not include the leader's 400 additional handshakes.
+
+## The resulting rules
+
+The leader declares a node down when its heartbeat is 4 s late. Requests do not wait for that: a node avoids a peer as
+soon as a call to it fails. If over a quarter of the heartbeats are late at once, the leader assumes that it is the
+cause, for example just after an election, and waits another 25 ms per node.
+
+| Nodes | Worker heartbeat interval | Timeout | Timeout if many are late |
+|---|---|---|---|
+| 40 | 1 s | 5 s | 6 s |
+| 400 | 1.2 s | 5.2 s | 15 s |
+| 1,000 | 3 s | 7 s | 32 s |
+
+Once a heartbeat is 0.5 s late, the leader polls for it over a connection and a thread that carry no other traffic. An overloaded
+node thus stays up, unless its whole process stalls or it delivers no heartbeat of its own for two minutes. A new leader opens
+20 of these connections per second.
+
+Nodes can start in any order, but a large cluster is ready sooner if the coordinators start first. With 1,000 workers starting at once, a one-core leader needs about half a
+minute to admit them.

@@ -56,3 +56,28 @@ missing heartbeat as no space. `BuildQueueTest` reproduces each.
 
 The simulated disk also kept the space of a file that a rename replaced, so repetitions filled it faster than a real one.
 An import below 1 MiB, or one whose first label file does not fit, still gets 503 with the disk's error until its client gives up.
+
+## The resulting rules
+
+| Data | Cluster total, relative to the raw float32 input at 64 dimensions |
+|---|---|
+| Input | 3.0 |
+| Each retained version, and the one being built | 0.66 for the index files, 1.0 for the row files and 0.25 for the cell files; plan for 2.0 |
+| Scratch files during a build | 0.9 on `skewed`; plan for 1.05 |
+
+A worker leaves 128 MiB of its disk unused, or 1/16 of a heap below 2 GiB. Workers with the same host and file system count its space once. One with less than that much
+again is given new chunks and tasks only if fewer than three workers have more.
+
+An import is refused at its start, with 409 `insufficient_space`, unless all its replicas fit on the reachable workers
+beside the missing rows of other imports. That check leaves out the index, zones, and labels until some are stored.
+If fewer workers than replicas have 1 MiB each, as after disk failures, no import can succeed, and the reply is a retryable 503.
+`gngtree import list` shows the open imports, and `gngtree import abort ID` frees one within seconds.
+
+| An open import | Result |
+|---|---|
+| Of `dataset import` or the HTTP API, idle for 2 minutes | Keeps its chunks and loses its reservation. Resuming it checks the space again |
+| The same, idle for 6 hours | Aborted |
+| Of `dataset generate`, `DatasetImport` or Python, whose process has ended | Aborted after 2 minutes |
+| Holds or reserves at least 1 MiB, and full disks leave no room for the replicas or zones of its next chunk or labels for 30 s | Aborted: first one that exceeds its expected row count, then the newest |
+
+A leader change restarts these times.

@@ -17,7 +17,7 @@ index file, and every released format must be read, rebuilt and tested for ever.
 ## Layout
 
 A file is a header, parts, a directory and a footer with the directory's position. The directory has the shard summary and the
-key, position and size of each part. docs/file-formats.md has the bytes.
+key, position and size of each part. The comment of `IndexWriter` leads to the bytes.
 
 | Part | Frames | Loaded |
 |---|---|---|

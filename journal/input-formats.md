@@ -248,3 +248,175 @@ The second independent check found five. A search for the same causes found the 
 | A lenient decoder | Java's UTF-32LE drops a leading U+FEFF | Invalid UTF-8 in Parquet became U+FFFD; trimming replaced a CSV label's inner no-break spaces | Exact, or refused |
 
 The gzip program ignores zeros after the last member. They are refused here, because a preallocated, half-written file looks the same.
+
+## The resulting rules
+
+### Formats
+
+The extension, in any letter case, selects the format. The dimension is 1 to 2,048, and values are
+rounded to float32.
+
+| Extension | Contents | Labels |
+|---|---|---|
+| `.fbin`, `.u8bin`, `.i8bin` | uint32 row count, uint32 dimension, then rows of float32, uint8 or int8; little-endian | |
+| `.fvecs`, `.bvecs` | Per row a little-endian int32 dimension, then float32 or uint8 values | |
+| `.npy` | A NumPy array of float16, float32, float64 or integers, in either byte order, C or Fortran order. The shape is (n, d), (n, 1, d), or (d,) for one row | |
+| `.npz` | Such an array from `savez` or `savez_compressed`. By default the only one, or the only one with several axes | A one-dimensional array of strings or integers |
+| `.hdf5`, `.h5` | A two-dimensional dataset of float16, float32, float64 or integers, contiguous or chunked. By default `train` in the root group, as in ann-benchmarks, or else the only one in the file | A one-dimensional dataset of UTF-8 strings or integers |
+| `.parquet`, `.pq` | A list column, a repeated field, or one column per axis, of floats or integers. Uncompressed, Snappy, Zstandard, gzip, LZ4 or Brotli | A string, integer or UUID column |
+| `.csv`, `.tsv`, `.txt`, each also with `.gz` | Delimited text | A column |
+| `.jsonl`, `.ndjson`, each also with `.gz` | Per line an array of numbers or an object. UTF-8 or UTF-16, with or without a byte order mark | A string or number field |
+
+HDF5 chunks may use gzip, LZF, LZ4, shuffle, bitshuffle (also with LZ4 or Zstandard) and Fletcher-32, which is verified. Other
+filters, unwritten chunks, compact, virtual and external datasets, and numbers with a custom precision or bit layout are
+refused by name. `--vector-column group/name` selects a dataset in a group. Soft links are followed. An external link is
+refused, and like a dataset of the shape (n, 1, d) it counts as a second candidate for the vector. So does a store of pandas'
+`to_hdf`, which is refused: save the frame as Parquet or CSV.
+
+A Fortran-order array in an `.npz` file is extracted to the
+JVM's temporary directory while it is read.
+
+NaN, null, infinity, a value beyond the float32 range, a differing dimension and a truncated file are refused, and the
+dataset is unchanged. The message names the file and the row, counted from 0 within that file. A truncated Parquet or
+`.npz` file has lost its metadata, so its message names row 0; that of a damaged gzip or ZIP stream names no row. A gzip
+file may have several members, and nothing after the last. An uncompressed text file that is cut between two rows, a gzip
+file that is cut exactly between two members, or a CSV file that is cut inside its last field, equals a valid file and is accepted.
+The last case is refused if at least 20 earlier rows all have more fields, or more digits in a fixed format.
+
+### Rounding
+
+float32 has about seven significant digits. Without `--allow-rounding`, an import refuses:
+
+- a value that float32 changes by 1 or more, such as a Unix timestamp, and any value from 2^53 that is not stored as float32;
+- an axis on which, within 1,024 consecutive rows (fewer above dimension 256), four values become equal to one that differs by 1 or more,
+  or an eighth of the values to one that differs by more than about 0.001 or a millionth of the axis's range.
+
+Subtract an offset from such an axis. Other fractions, such as float64 embeddings, are rounded without a message.
+
+### Directories and globs
+
+A directory stands for all files below it with one of the extensions above, except `.txt` and `.txt.gz`. A quoted glob can
+use `*`, `?`, `[a-z]`, `[!a-z]` or `[^a-z]`, `{a,b}` and, across directories, `**`; `**/` also matches no directory, and a matching
+directory stands for its files. Both skip names that start with `.`, `_` or `~$`, with a message, and sort by
+path, character by character, so `10.npy` precedes `2.npy`. Ids follow that order, and the order of the arguments. One
+import takes up to 10,000 files.
+
+A name that exists is never a pattern, and neither are brackets without a choice, as in `run[1].fbin`.
+
+Symbolic links are followed. If several paths of a command lead to one file, as with `latest -> day2`, only the one with
+the fewest links is read, and a message names the others. A link whose partition directories give other values counts as a file of its own. Local commands read every copy of a file, and a path that is named twice, twice.
+
+| A directory also holds | Result |
+|---|---|
+| Other data: an archive, a spreadsheet, another known data format, JSON records or vectors under another extension, or text that is mostly numbers | Refused. Convert or move the file, or select the others with a glob |
+| A vector file with rows whose own name starts with `_` | Refused, also for a glob that matches it. Rename the file, or exclude it with `[!_]*` |
+| Any other file, such as a description, a `.json` file with one array, or a `.tmp` file | Omitted, with a message |
+| The log of a Delta Lake, Iceberg, Hudi or Paimon table, or of a Spark stream | Refused, also for a glob or any directory within the table, because only the log says which files are current. Export the current rows, or name each current file. Named files are read whole, without the table's deletion vectors |
+
+A log that the user may neither list nor read is not detected in S3, nor locally for Iceberg and Paimon. An Iceberg log without `version-hint.text` must be listed.
+
+These files without rows are skipped: arrays, Parquet, empty text named `part-*`, and CSV with only the header of the other
+files. Any other text file without rows is refused.
+
+Each file adds about as much to a build as 40 rows of 64 dimensions, so files of a few hundred rows need no merging.
+
+### S3-compatible storage
+
+```sh
+export GNGTREE_S3_ACCESS_KEY_ID=... GNGTREE_S3_SECRET_ACCESS_KEY=...
+gngtree dataset import prints s3://lab/prints/ --s3-endpoint https://s3.lab.example --s3-region us-east-1
+```
+
+A location is an object, a prefix that is treated as a directory, or a glob. The credentials need to list the bucket,
+with ListObjectsV2, and to read objects. All four settings are required: there is no lookup in `AWS_*` variables, profiles or instance
+metadata. Requests use path-style addresses, trust the JDK's certificate authorities and follow no redirects. Temporary
+credentials also need `GNGTREE_S3_SESSION_TOKEN`; if they expire, repeat the command with new ones. The tests run against SeaweedFS 4.18.
+
+Status 429 and 5xx, such as `SlowDown`, are retried for two minutes. A request that receives no data for 15 s, or cannot
+connect, is tried four times. The import then fails and can be resumed.
+
+### Reading on the workers
+
+By default the command reads the files and uploads their rows through its endpoints. A chunk goes to the worker that
+stores it if that worker is an endpoint, spelled as in `cluster.json`; any other node has to forward it. For a large
+upload, list 16 or more workers as endpoints. With `--on-workers` it only lists and inspects them, and
+the workers read them in parallel. A worker that fails is replaced by another one. A file can itself end the process that reads it, so a
+unit of work that has lost two workers waits for one of them to restart. The import fails with status 500 if neither does within 10 minutes, or
+after five losses. Repeating the command resumes it.
+
+A worker reads no file and writes no export unless its environment allows it, because an admin token would otherwise give access to the
+worker's own files and network. Set this for every worker, or before `cluster start`:
+
+```sh
+GNGTREE_IMPORT_SOURCES=/mnt/lab,https://s3.lab.example
+```
+
+The entries are absolute directories and S3 endpoints. Symbolic links must stay within the listed directories, and are
+resolved once: a read never follows a link that appears later. The worker needs permission to list every directory from the entry down
+to the file. An entry may itself be a link, so only operators should be able to replace it. A file must have the same path, size,
+modification time and link target for the command and for the workers. The S3 credentials travel to
+the workers with the request, over TLS between machines, and are neither logged nor stored.
+
+| Formats | Unit of work | The command reads |
+|---|---|---|
+| `.fbin`, `.u8bin`, `.i8bin`, `.fvecs`, `.bvecs`, `.npy`, HDF5 | A chunk of at most 32 MiB | The header, and the first rows of a type that is rounded; all rows if those have large integers |
+| Parquet, `.npz` | A file | The metadata and the first rows |
+| CSV, JSON Lines | A file | The whole file, to count its rows; eight files at a time |
+
+A worker gives up on a shared directory that does not respond for 30 s, and another one takes its task. It reads the
+directory again once that responds, which it tests every 30 s, or less often after a long outage. A stalled source
+delays only other imports that the workers read or generate.
+
+Split large Parquet and text inputs into at least as many files as there are workers.
+
+### Memory for Parquet and HDF5
+
+A reader holds the dictionary and one page of each selected Parquet column, or one row of an HDF5 dataset's chunks. A worker
+reserves that from a third of its heap, and the command may use its whole heap. A file that needs more is refused with the
+amount. Import it without `--on-workers`, raise the heap, or write it with smaller row groups or chunks.
+
+| File of float32 rows, with the writer's defaults | MiB |
+|---|--:|
+| pyarrow or Polars, a list column | 10 |
+| pyarrow, 1M rows in 64 columns | 83 |
+| DuckDB, a list column of dimension 64 | 155 |
+| DuckDB, a list column of dimension 768 | 515 |
+| pyarrow, 200,000 rows in 768 columns | 728 |
+| HDF5, one compressed chunk of N MiB | 2 N, or 3 N with a second filter |
+
+An HDF5 dataset is refused if one row of its chunks exceeds 256 MiB as float32.
+
+### Import rates
+
+Measured at `5807dfa`, with earlier readers for Parquet, HDF5 and CSV, for the whole command, including the start of the JVM, with a 256 MiB heap: 64-dimensional rows, one
+file in the page cache, and a loopback cluster of one coordinator and three workers with three replicas, with the
+coordinator as the only endpoint. The command and the cluster shared five cores of a 32-core AMD EPYC machine whose load
+average was about 4. Seconds are the median and range of three runs; MiB is the command's highest peak resident memory.
+performance.md has an upload on separate machines.
+These times exclude the read for the content digest.
+
+| Format | MB at 2M rows | 200K rows: seconds | Rows/s | MiB | 2M rows: seconds | Rows/s | MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `.fbin` | 512 | 3.0 (2.5-3.0) | 67,000 | 155 | 5.8 (5.6-6.4) | 344,000 | 225 |
+| `.fvecs` | 520 | 2.8 (2.6-2.8) | 73,000 | 159 | 6.0 (5.8-6.0) | 333,000 | 225 |
+| `.bvecs` | 136 | 2.8 (2.7-2.8) | 72,000 | 150 | 5.5 (5.5-6.1) | 361,000 | 223 |
+| `.npy` | 512 | 2.9 (2.9-3.0) | 69,000 | 158 | 5.7 (5.2-5.8) | 351,000 | 236 |
+| HDF5 | 512 | 2.7 (2.6-2.9) | 73,000 | 161 | 5.8 (5.4-6.3) | 348,000 | 231 |
+| HDF5, gzip | 474 | 3.3 (3.0-3.7) | 61,000 | 208 | 9.6 (8.7-10.9) | 209,000 | 370 |
+| Parquet, Snappy | 514 | 4.0 (3.2-4.0) | 51,000 | 387 | 11.4 (11.0-11.6) | 175,000 | 407 |
+| CSV | 1,396 | 5.7 (5.0-6.0) | 35,000 | 161 | 32.3 (30.7-32.9) | 62,000 | 228 |
+| JSON Lines | 1,424 | 4.8 (4.1-5.3) | 41,000 | 153 | 24.9 (22.3-25.0) | 80,000 | 233 |
+| `.fbin`, on the workers | 512 | 2.8 (2.5-3.3) | 72,000 | 110 | 4.2 (4.1-4.5) | 471,000 | 118 |
+| Parquet, on one worker | 514 | 4.3 (4.3-4.5) | 46,000 | 183 | 9.2 (9.1-9.6) | 217,000 | 190 |
+
+The command holds one chunk while it reads and 4 to 64 while it uploads, in buffers that it reuses. The latter take
+32 MiB per endpoint and at most a quarter of the heap, within a range of 128 to 512 MiB. A 5 GB `.fbin` file through 16 or
+40 endpoints peaked at 687 to 1,105 MiB of resident memory with an 8 GiB heap limit. Parquet and HDF5 add
+their pages or chunks. One thread parses text.
+
+```sh
+python benchmarks/write_import_files.py small 200000
+python benchmarks/write_import_files.py large 2000000
+benchmarks/measure_import.sh ./gngtree small/* large/*
+IMPORT_OPTIONS=--on-workers benchmarks/measure_import.sh ./gngtree {small,large}/rows.{fbin,parquet}
+```

@@ -66,3 +66,28 @@ Simulated: seeds 1 to 1,998 pass, in which the new fault `CHUNK_LOSS` destroys 8
 - Each lost chunk scans the id columns once, so the time grows with the product of lost chunks and rows.
 - Leaves of duplicates hold exact values in the index files. Those are not used as a source.
 - A row file whose index file has lost every copy has no ids. It is kept, but its rows count as missing.
+
+## The resulting rules
+
+Before a worker deletes a row file or a surplus copy of input, the replicas of each input file concerned are checksummed, and damaged ones are
+replaced. The file stays while no replica can be checked, as without a leader. Chunks without deleted rows are not read if workers that are not draining confirm all row files of a
+latest version that has their rows. A nightly rebuild thus reads no old chunk, and the scrubber finds their damage.
+
+A chunk is lost once every replica is damaged, absent or on a removed worker. A worker then collects its rows from the row files of all
+versions, retired ones included, and from the intact blocks of damaged replicas.
+
+| Rows found | Result | What to do |
+|---|---|---|
+| All | The chunk is checked against its checksums from the import and replicated | Nothing |
+| Some, while a worker is down | As below, but builds wait and name the worker | Start it, or `node remove` it |
+| Some or none | They are replicated as a partial chunk, and drains continue. Queries that need a missing row get 503. Builds fail | `node add` and start a removed worker, or restore a disk that has the rows. Or remove the file with those ids and import it again |
+
+`gngtree verify` and the build's error give the number of missing rows and their first 100 ranges of ids. The worker that writes the
+partial chunk logs all of them. A `verify` that finds a lost chunk reports it even if it is restored at once, so run it again.
+
+A row file takes its ids from its index file. If that has no intact copy, a damaged one on the same worker suffices as long as its nodes, ids and
+summary are readable. Otherwise it uses its own copy of the ids. If that is damaged too, or a release before 0.4.0 started the build, the row file is
+kept while a chunk is lost, and blocks a drain.
+
+A label file whose three replicas are damaged or unreadable at different positions is restored by a majority vote on each readable byte. If that fails, its damaged
+copies are kept and block a drain.

@@ -68,3 +68,45 @@ are within the machine's noise.
   regions each. Merging the sorted parts directly would need about a third of that.
 - More probes per request need no new bound on a worker's working memory, because `SearchWaves` divides them.
 - Pooled direct buffers fit into `PiecePipeline`, and a processor cost into `ReplyAdmission.Cost`.
+
+## The resulting rules
+
+A node's memory depends on its heap size, not on the dataset or the load. Code reserves an estimate of its bytes from the
+node's `MemoryBudget` before it allocates them; replies from workers count when they arrive. `MemoryPool` defines every
+fraction of the heap.
+
+| Pool | Holds | Limit | When it is full |
+|---|---|---|---|
+| `small_requests` | The body, hits and labels of a request up to 1/2,048 of the heap, and up to 1/64 of the pool's free bytes, until its response is sent | 1/16 | 503 within 1 s |
+| `batch_requests` | The same up to 48 MiB | 1/4; admits up to 1/8 | 503 within 1 s |
+| `large_requests` | The same above 48 MiB | 1/4 | 503 within 1 s |
+| `manifest_loads` | The manifests that running queries have loaded, up to 32 MiB each | 1/16 | Waits until the query's deadline |
+| `uploads` | Received chunks, and three times the size of received labels | 1/3; admits up to 1/6 | 503 within 0.2 s |
+| `upload_writes` | Uploads on the storing worker | 1/8 | The next worker after 5 s |
+| `decoders` | The Parquet pages and HDF5 chunks of the files that a worker reads | 1/3 | Waits; 400 for a file above the limit |
+| `imports` | Chunks that a worker reads or generates | 1/8 | Waits |
+| `build_tasks`, `sorts` | Subtrees, each at most 1/16 of the smallest worker's heap; partitions being sorted, samples being sent, and the buffers of index writers | 1/8 each | Waits |
+| `index_images` | New index files, until they are replicated and loaded | 1/16 | Waits |
+| `query_messages`, `merges` | Probes from other nodes; the hits of relays and scans | 1/16, 1/8 | The next replica or relay |
+| `small_searches`, `batch_searches` | Searches and label reads on a worker | 1/16, 1/8 | The next replica after 2 s; large batches queue |
+| `background_searches` | Large range searches and scans on a worker | 1/8 | The next replica after 10 s; a scan waits |
+| `transfers` | Requested pieces of files, forwarded pieces of manifests, and remote input rows | 1/16 | Waits |
+| `build_cache` | Samples and sorted rows | 1/4 | A sample is reread in 2 MiB pieces; sorted rows go to scratch files |
+| `sample_cache` | The training samples of earlier builds | 1/64 | Read again from the chunks |
+| `tail_cache` | Unindexed rows with their columns and indexes, until a version has them or for an hour after their last use | 1/8 | They are fetched and indexed again |
+| `filter_cache` | The masks of filters, and dense copies of their matching codes, until 20 to 30 s after their last use | 1/8 | Masks are recomputed; the index's own codes are scanned |
+| `manifest_cache` | Routers and decoded manifests, each about the size of the file | 1/16, but at least two routers | Manifests are dropped before routers, and read again from disk |
+| `shard_cache` | Resident indexes | 3/7, of which 3/16 is its own | Codes are paged out |
+| `catalog` | The estimated size of the catalog above 1/32 of the heap | None | The other pools get less, down to their guarantees |
+
+- **Total.** All pools but the manifest cache share 7/8 of the heap. Build tasks are guaranteed their whole limit, and the other pools except the
+  caches 424 MiB together, or 41% of a heap below 1 GiB.
+- **Borrowing.** The shard cache exceeds its own part only while all pools together hold at most 5/8 of the heap. It shrinks
+  as other pools grow, so a full shard cache makes no build or request wait.
+- **Progress.** An empty pool that is not a cache admits one reservation even above its limit. Waiters are served in order.
+- **No deadlock.** The pools have a fixed order. A holder waits only for later pools, on its own node or on another.
+- **Control traffic.** Heartbeats, catalog updates and Raft reserve nothing. A late heartbeat is
+  polled on its own connection.
+- **Outside the pools.** A connection lane produces no large reply while 1/32 of the heap, at most 48 MiB, waits to be
+  sent. A builder holds one reply per call in flight. A sort briefly holds up to one more copy of its rows. Direct I/O uses pooled buffers outside the heap: of 2 MiB until they total 1/8 of its size,
+  and of 128 KiB beyond.

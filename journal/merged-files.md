@@ -59,3 +59,9 @@ Builds were not compared with the unmerged layout.
 
 Only unnamed rows thus last for years at that rate. The command also downloads the record of every named file before an import. Independently of merging, an import and its
 idempotency key stay in the catalog for 7 days, which is 600,000 of each.
+
+## Limits
+
+A merged file takes about 200 bytes of the catalog, and 2 without a name. A million other labelled files with names of 70 characters take 1.5 GB of a coordinator's heap,
+and 0.9 GB of every worker's, plus up to 0.4 GB for those that it stores. That is the most that nodes with 4 GiB hold, and a node then takes minutes to start.
+Merged rows that were sent without a file name no longer make an import of a file with the same rows a repetition.

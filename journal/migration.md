@@ -66,3 +66,22 @@ An independent check found two ways to lose rows once all replicas of a chunk we
   every replica of the input first, once per leader. Checking one replica per chunk would read a third as much, but could leave two copies unnoticed.
 - A drain deleted row files that could not be refilled. Index files now lose no replica while a chunk of their version has no confirmed one.
   Row files are still never copied, so such a drain does not finish, and damage that nobody has read yet does not protect them.
+
+## The resulting rules
+
+Stop all nodes, replace the program, and start them again. The cluster converts each shard file of its retained versions
+to an index file and a row file. Version numbers, digests and answers stay the same, and a running build resumes.
+0.1.0 cannot open the data afterwards, so copy all data directories first if you may want to return to it.
+
+- The workers convert in parallel, starting with the latest version of each dataset. The upgrade is complete when no
+  worker's `blobs` directory has a file named `*-shard-*`.
+- Until a shard is converted, a query, `verify` or tree request that needs it gets a retryable 503, "is being converted".
+- One reachable replica of a shard suffices. If the replicas lack disk space, another worker converts it. A shard without an intact replica is rebuilt from the input.
+- Any node may crash meanwhile. The leader logs failed conversions and retries them.
+- A shard file is deleted once its index file is committed and its input has been checksummed. A lost chunk is
+  first restored from the shard files. `node remove` the workers that will not return.
+- At 64 dimensions, a version with three replicas shrinks by about
+  40%, and a local index or a version on a single worker grows by about 25%.
+
+A local index is converted in place when it is first opened, which needs write access to its directory. Other processes wait
+for the conversion, and continue it after a crash. A damaged shard file stops it with an error and is kept.

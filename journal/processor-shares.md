@@ -76,3 +76,40 @@ was measured with it. The warm-up now takes 19 s on one shared core.
   of the lost row files was not isolated. The standard load is already two thirds of the capacity, so little extra work overloads the cluster.
 - **The idle median on `manifold` is 60 to 74 ms against 40.** Workers made 600 to 2,700 disk reads a second, since rows and cells exceed the page cache of a 4 GiB machine. Another
   200 MB of page cache changed nothing, so the cause is unproven. The slowest worker takes 28 ms of a single query's 58, and the seed 16.
+
+## The resulting rules
+
+### Sharing a worker's cores
+
+Searches run in slices of 10 ms of processor time. A request is cheap until it has used one slice on that worker, and then continues
+as expensive. Each class takes turns within itself, and may use whatever the others leave.
+
+| Class | Priority on Linux | Threads |
+|---|---|---|
+| Heartbeats, messages and HTTP | Normal | |
+| Cheap searches | Normal for 60% of the cores, nice 13 beyond that | Cores + 5 |
+| Expensive searches, index loads and large merges | Normal for 15% of the cores, nice 13 beyond that | Cores + 1 for searches |
+| Bulk transfers | Nice 5 | |
+| Builds, imports and scrubbing; the JIT compiler | Nice 7 | Cores + 1, and up to 4 for scrubbing |
+
+An unused share accumulates for 10 s, so a burst keeps the normal priority. While a thread of the last two rows is runnable, those
+rows together are entitled to a quarter of the time that searches use. Once they are 2 s of searches behind, all searches run at nice 13 until they have caught up.
+On a single core, builds run at nice 13, and searches beyond their share at 19. On other systems all threads have the same priority.
+
+### Slow workers and overload
+
+| Mechanism | Rule |
+|---|---|
+| Replica choice | The first replica, which has the row file. It is skipped while it is suspected, slow or starting, or has not confirmed the progress of a slow call for twice the minimum hedging delay. |
+| Hedging | A call is slow after four times the median of its siblings, within bounds that are at least 300 ms, or 350 to 450 ms for a relay. The bounds grow with the node's recent median call, which starts at 500 ms, up to 5 s, and then with the batch size. The second replica may have to load the index, so its call is slow only after the upper bound. |
+| Progress check | A slow call is repeated on the next replica unless its worker confirms, within the lower bound, that the search is running or waits in a queue that advances. A worker that uses over 60% of its cores confirms any search of its last 4 s. A confirmation holds for four times the call's age, at most 2 s. |
+| Hedging budget | Before the upper bound, a node repeats one call per 10 answered ones, and at most 16 at once. Refused calls use the same budget once more than two workers have refused a step. Other failover is free. |
+| Batches | Calls with 8 or more queries of a batch of 64 or more share one circular scan per core, which adds nothing to the backlog. They wait for memory in arrival order, without a refusal before their timeout. |
+| Admission on the receiving node | The limit is the number of requests that the node completed in the last second. Its minimum is 160 divided by the number of nodes, within 4 to 16. It applies once more than half of it has been in use for 2 s, so bursts and failovers pass, and it stays in force while many requests are refused. A request above it is queued, or else gets 503 `overloaded` at once. kNN queries may use a quarter of the limit even while range queries fill it. Batches have a separate limit of this kind, in which each counts once; the large step and the labels do not count. |
+| Queue on the receiving node | In the first 2 minutes of a backlog, as after a fault or a restart, requests above the limit wait in order. For 2 s after a client has disconnected the newest goes first, because the oldest would time out as well. One gets `overloaded` after 10 s or half of its timeout. It is not queued if the queue is too long for that wait at the limit's rate, if as many clients as the minimum limit have disconnected in this backlog, or if 192 queries or 32 batches already run or wait. |
+| Refusals | Beyond 100 `overloaded` replies a second, a node pauses each refused connection for up to 1 s, its `Retry-After`, before it reads the next request. Clients that repeat at once on their connections thus leave the cores to searches. |
+| Admission on a worker | A search is refused while its class has a backlog of 4 s. The backlog of expensive searches refuses a batch at once, and a single query after 30 ms of work. The caller tries the other replicas within the hedging budget, but not for 32 or more probes, and then replies 503 `overloaded`. |
+| Memory | Both nodes reserve a request's memory. Small queries have their own pools, so batches and slow readers do not displace them. A worker runs a large batch in waves of at most 1/32 of its heap. |
+
+The clients retry a refusal until their retry timeout, so their callers see an overload
+as latency first. The node counts refusals in `gngtree_http_requests_total`.

@@ -246,3 +246,58 @@ A new worker has no shards and starts as before, as do the scalar kernels.
   the nearest shards, and a predicted bound that is verified afterwards. Bursts would gain most.
 - Labels stored with the shards, which would save their extra round.
 - Hedged calls of a relay over warm connections; they now go directly to the other replica.
+
+## The resulting rules
+
+### How a query runs
+
+1. The receiving node pins a version. A kNN query searches its nearest shard for a distance bound, and more shards while a filter leaves fewer than k hits.
+   From 128 shards on, a batch of 64 or more queries lowers its bounds in about eight more.
+2. The node descends the upper tree to find the shards that can still hold a hit, and calls each of their workers once.
+3. A worker applies the filters below to the shard's index file, which is in its memory. Each filter is conservative, with
+   margins rounded outward.
+4. It computes the reference distance of the remaining candidates from their full rows, and replies
+   with exact hits. Without a row file it leaves that to its caller.
+5. For unindexed rows, the node sends the resulting bounds to one worker per range of ids, which has fetched and indexed them.
+
+| Filter | Selects |
+|---|---|
+| Hyperplanes between sibling centres | shards and subtrees; for kNN and radius queries, also the children of large tree nodes |
+| Hyperbox and id range | tree nodes |
+| A box around the codes of the first 16 axes, and for few queries their 4 most significant bits | blocks of 64 rows |
+| 6-bit codes, which give a lower and an upper bound per row | candidates |
+| For a box, the cell file instead of the codes; only its most selective axes are read | candidates |
+
+A kNN search measures its k most promising candidates first, and then those that their exact distances do not exclude. A box
+query reads no row that its cells or codes prove to be inside.
+
+A shard's builder writes its cell file. A worker that answers for a shard of a latest version without one writes it from the row
+file, or else decodes a less selective one from the index. Until then, and in a local index of 0.2.0, boxes scan the codes, which is several times slower.
+
+### Relays
+
+On more than 64 workers, the workers form about as many groups as each group has members. The receiving node calls one
+relay in each group that the query concerns. The relay calls the workers and merges their results. A node always uses the
+same relays, so on 1,000 workers it needs about 100 connections for queries, and starts at most 32 calls per step.
+A relay that fails or is slow is replaced by the next member of its group, and then by the receiving node itself.
+
+A node pings its relays or workers every 20 s until an hour after its last query, which keeps the connections open.
+
+### Large range queries
+
+A range query is large once it has more than 16,384 hits on one worker or relay (down to 2,048 in a batch). The worker then stops.
+The node reserves memory for the answer, and has those shards searched again over the bulk connection.
+
+| Query | Method |
+|---|---|
+| Without `limit` | Each worker gets a quota of 1.25 times its share of 1,000,000 hits. One that fills it stops and sends only its count. The node refuses the query once the counts exceed 1,000,000, and otherwise at least doubles those workers' quotas. |
+| With `limit` | Workers send pages of about twice their share. Queries of a batch share these calls while their limits add up to 1,000,000 at most. |
+
+A large query without `limit` reserves 99 MiB while it runs, and 16 bytes per hit until its response is sent, from a
+quarter of the heap. A worker refuses large searches at a backlog of 10 s.
+
+### Answers with many labels
+
+The labels of up to 10,240 distinct hits are fetched before the response starts, and so are more if they take at most
+1/32 of the heap at 2 bytes per character. Otherwise the node fetches 2,048 at a time while it writes the response. The
+query's timeout does not cover that: each piece has 30 s, and a failure breaks the connection.

@@ -85,7 +85,7 @@ Each build had the digest of the undisturbed one, and no query failed. Kills cam
 | B1, 20 of 400 killed (`ca1a990`) | 142.0 | 137.0 | 1.04 |
 
 Cluster C's slow machine also lengthens the undisturbed build, which lowers the ratios. The B1 run had the
-[history recorder](../docs/guarantees.md#result-on-separate-machines) as its load, so its ratio is approximate.
+[history recorder](fault-testing.md#result-on-separate-machines) as its load, so its ratio is approximate.
 
 ### Against the baseline
 

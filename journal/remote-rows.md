@@ -38,3 +38,25 @@ standby indexes first, and a substitute call is hedged again only after the maxi
   the reply of a reachable replica.
 - Simulation seed 1263 failed a query during an outage. In a heap of 12 KB, the total limit admitted one merge at a time, and a
   relay refused the second. The first MiB of `MERGES` is now admitted whatever the total is.
+
+## The resulting rules
+
+| Source | Used when | Cost of one round of candidates |
+|---|---|---|
+| The shard's row file | The worker has an intact one. Under the build plan `on_builder`, the first replica normally does. | Local reads |
+| The input chunks | The plan is `none`, another replica answers, or the row file is absent or fails a checksum | One call to each of a few workers that together hold the candidates' chunks; under `none`, to their first replicas |
+
+A worker without a row file returns up to 4,096 candidates with their lower bounds. After the step's last reply, the receiving node or relay
+drops those that the hits exclude, and measures the rest in one round, which `explain` does not list as a step. The worker measures
+further candidates itself, and those of a large query.
+
+A call sends probes and row numbers, and returns one distance per row. The probes of a request share these calls, up to
+32,768 rows per round. A failed call moves to the chunk's next replica, and a slow one is hedged after 30 to 150 ms. No search
+thread waits for them. A row file that fails in the middle of a search costs that query one such round, and no error.
+
+If no replica of a required chunk is readable, the other replicas of the shard are tried. The query then gets a 503 that names the chunk and its ids. Queries that need no row of
+that chunk, or find it in a row file, still succeed.
+
+Under `on_builder`, a worker that has been the first listed replica of a shard of the latest version for 30 s without a row file
+writes one from the chunks, as background work. This costs one random read per row, spread over the cluster. Older versions
+are not refilled until a rollback makes them the latest.

@@ -62,3 +62,57 @@ years to 40: 29 February on a Sunday, from 2088 to 2128.
 A descending range such as `22-2` stays refused, where Vixie cron silently selects nothing. `MON-SUN` and `5/20`, which the
 library accepted, keep their meaning. Its undocumented `|` and `||` do not: a stored schedule with them is listed with a
 `warning` and becomes overdue.
+
+## The resulting rules
+
+### Schedules
+
+A dataset has at most one schedule. It is stored in the catalog, and the leader checks it every second.
+
+| Option of `schedule set` | JSON field | Default | Meaning |
+|---|---|---|---|
+| `--cron` | `cron` | required | Minute, hour, day of month, month and day of week, as in crontab |
+| `--time-zone` | `time_zone` | `UTC` | An IANA name |
+| Those of `build submit` | `build` | | The build parameters |
+| `--overdue-after` | `overdue_after_seconds` | 3,600 | How long after its due time an unfinished run is overdue |
+
+`schedule status NAME` and `schedule list` return these fields and the following:
+
+| Field | Meaning |
+|---|---|
+| `next_due_time` | The next run, in UTC. It lies in the past while the previous run is unfinished. |
+| `last_due_time`, `last_build` | The most recent run and its build |
+| `failed` | The most recent run that has finished failed. It is not retried before the next due time. |
+| `overdue` | A run is unfinished `overdue_after_seconds` after its due time, by the clock of the node that replies. |
+| `warning` | The clocks have passed the next due time before, so it may be skipped; or the stored definition is invalid, and nothing runs. |
+
+| Event | Result |
+|---|---|
+| The leader fails at the due time | One build. A single log entry queues it and records the due time as run. |
+| An outage spans one or more due times | One build afterwards, for the latest of them |
+| The previous run is still queued or running | One build when it ends, however many due times have passed |
+| Daylight saving time skips the local time | The run starts at the change: 02:30 runs at 03:00. |
+| Daylight saving time repeats the local time | The run starts at the first occurrence only, so an hourly schedule pauses for the repeated hour. |
+| A minority of the clocks is wrong, even the leader's | No effect |
+| Most clocks jump ahead | As after an outage |
+| Most clocks jump back | Due times that have run are skipped, with a `warning`, unless rows would stay unbuilt. All others run. |
+| `schedule set` with the same `cron` and `time_zone` | Only the parameters change; a run that is due stays due. |
+
+The leader uses the median of the wall clocks of up to 15 live nodes. If most of them are set back and then reach a due time again, its run
+may have been early, and no node can tell. That due time gets another build if the rows have changed since the last run, or if that run has failed or was
+cancelled. The record holds the last 64 uninterrupted series of runs.
+
+### Cron expressions
+
+The syntax is that of Vixie cron.
+
+| Element | Examples | Rule |
+|---|---|---|
+| Values, ranges and lists | `5`, `1-5`, `1-3,7`, `*` | A descending range such as `22-2` is refused; write `22-23,0-2`. |
+| Steps | `*/15`, `1-31/2`, `5/20` | A step counts from the start of its range and within its field, so the minute `*/90` means minute 0. |
+| Names | `jan`, `SUN-THU`, `FRI-SUN` | Three letters in any case. Sunday is 0 or 7. |
+| Both day fields | `0 2 1,15 * FRI` | A date needs to match only one of them. |
+| A day field that starts with `*` | `0 2 */2 * MON` | A date must match both: here, Mondays with an odd date. |
+| Nicknames | `@hourly`, `@daily`, `@midnight`, `@weekly`, `@monthly`, `@yearly`, `@annually` | `@reboot` is refused. |
+
+An expression that matches no date is refused.

@@ -116,3 +116,120 @@ catalog then kept every key, and now keeps each for seven days, which exceeds an
 | Removing a file had the same defect. A late attempt removed file 1 of a later dataset with the same name (reproduced on a loopback cluster). | Fixed in `a582105`: a namesake continues the file ids. |
 | A key that was reused with another retention or cron expression got 200 and had no effect, where the API promises 409 (reproduced). | Fixed in `a582105`. |
 | The simulated clients still send no key for retention and draining. | Not weaker: a late attempt can only fail a seed. If one does, give them keys. |
+
+## Faults and checks
+
+### One run
+
+| Stage | What happens |
+|---|---|
+| Start | The seed draws 1, 3 or 5 coordinators, 1 to 24 workers, 1 to 5 zones, latencies, core counts and all `ClusterSettings`. The limits are so small that 200 to 3,000 rows of dimension 1 to 6 fill many chunks, upper levels and shards. |
+| First build | In 60% of the seeds a first version is built without faults; in the others faults start before the first election. |
+| Faults | For 20 to 100 s, clients import with and without labels, generate, abort, remove files, build, cancel, poll, query, scan, verify, roll back and change retention on random nodes. They retry with idempotency keys, and 15% of the attempts time out early. 40% of the datasets have a build scheduled every minute. |
+| Recovery | All faults end. The cluster has 10 simulated minutes for each recovery step. |
+| Outage | One controlled outage of the fully replicated cluster. |
+| End | In 10% of the seeds every replica of an input chunk is destroyed, with and without row files, and the dataset is then deleted. The history is checked. |
+
+### Faults
+
+Each seed enables a random subset of the kinds and allows 1 to 6 faults at a time, on workers and coordinators.
+
+| Area | Kinds |
+|---|---|
+| Process | kill; pause of up to 40 s; pause of 61 to 120 s; wall clock jump; loss of leadership without a failure |
+| Power | one node, all nodes; a zone killed, switched off, paused or cut off |
+| Network | two-way, one-way and partial partitions; message loss and delay |
+| Disk | slow; full; bit flips, zeroed ranges and truncation; return with an empty or an old disk; loss of every replica of a shard or of an input chunk |
+| Operator | add a worker; drain a worker; remove a dead worker and replace it |
+
+Faults start at random times and at trigger points: each kind of message, disk operation and log entry, the last both
+when proposed and when committed. The n-th occurrence of a point fires with probability proportional to 1/n, so frequent
+points such as heartbeats do not crowd out the commit of a version. `DataLossGuard` refuses a fault that would destroy the last
+intact replica of an input chunk, a label file or a manifest. It lets a chunk lose all replicas if row files hold its rows, and
+protects those until the chunk is restored.
+
+### Checks
+
+| Check | Fails when |
+|---|---|
+| `digest` | a committed build's digest differs from that of a one-thread build of the same rows |
+| `answer` | an answer differs from `ReferenceScan`, which shares no code with the system, on the version that it names |
+| `labels` | the labels of an answer differ from those imported, or are present or absent wrongly |
+| `file-accounting` | the list of files differs from the acknowledged imports and removals |
+| `schedule-once`, `schedule-resumes` | a run precedes its due time on the true clock and on the leader's median clock; a due time queues two builds, unless the first was early on the true clock and lacks rows; after the faults a schedule does not run on the true clock |
+| `revision` | a status or a build miscounts the changes, or an answer's revision is uncommitted, below `min_revision` or older than what its node could learn at start |
+| `answer-version` | an answer ignores `version` or `min_version`, is older than what its node could learn at start, or is older than a build committed without faults |
+| `query-error` | a query fails with an error that is not retryable, unless its version is retired or none is acknowledged yet |
+| `import-accounting` | a row count lacks an acknowledged import or removal, or includes part of one, or one twice |
+| `build-accounting`, `build-dropped` | a key creates two builds; a build disappears, fails, or is cancelled unasked |
+| `progress` | a status is behind one that any client received before the request; a final status changes; progress is 1 without a commit |
+| `version-accounting`, `version-changed`, `version-lost`, `retention` | versions do not match the committed builds, rollbacks and the retention count |
+| `replica-dropped` | a worker that is not draining loses its intact replica of a chunk before enough others have stored the file |
+| `file-changed`, `file-deleted` | any node stores other bytes under a known file name, which covers rebuilt shards; a node deletes the last intact replica of a referenced file |
+| `state-machine-determinism` | two coordinators compute different results or snapshots |
+| `uncaught-exception`, `logged-error` | a thread dies of an exception, a client gets an unexpected error, or a node logs an error |
+| `requests-finish`, `nodes-ready`, `builds-finish` | after the faults a request, a node or a build does not finish or recover |
+| `storage-converges` | after the faults a file lacks an intact replica, or a disk keeps a file that the catalog does not place there |
+| `verify` | a retained version is invalid after recovery, or earlier for any reason but a file without an intact replica |
+| `availability` | a query fails at its first attempt with two replica holders down (also beside a drained worker), one zone, or all coordinators. Without a majority of either role, a lease may expire after 80 s |
+| `read-lease` | a node has a lease but lacks a change of the versions that a majority of the workers applied over 120 s ago |
+| `query-timeout` | with all replicas of a shard unreachable, a query takes over 30.1 s at the client |
+| `build-replaces-workers` | a build waits for two workers that are unreachable or have a slow or full disk |
+| `build-says-why-it-waits`, `lost-input-fails-build` | with input unreachable a build gives no reason; with input and row files destroyed it does not fail |
+| `lost-input-is-restored` | with a chunk destroyed under a version whose plan has row files, a build does not finish |
+| `worker-drains` | a draining worker keeps files |
+
+`PlantedBugTest` wraps the node's interfaces so that it skips fsync, drops a shard from the commit, answers without an
+unreachable worker's hits, or resets progress. It requires that a seed that passes without the bug fails with it.
+
+### The runtime
+
+| Interface | Simulated by |
+|---|---|
+| `Scheduler` | All virtual threads of a run share one carrier thread and a seeded event queue. `runWork` runs inline between two delays. The threads of a killed process are never resumed. |
+| `Transport` | Calls behave as on TCP with a 5 s liveness timeout: refusal, reset, retransmission, lost replies, and delivery after the caller has given up. |
+| `Disk` | A power loss cuts or zeroes unsynced contents and keeps a random subset of the unsynced directory changes. |
+| `ReplicatedLog` | A model with delayed elections, quorums, stale leaders, appends that fail and still commit, lagging followers and snapshot restores. A restarted member votes after reaching a leader or a majority plus one. |
+
+To stay reproducible, cluster logic must take time, threads and randomness from `Scheduler`, must not block while it
+holds a monitor, and must not depend on the iteration order of `Set.of`, `Map.of` or identity-hashed keys.
+`SimulationTest` compares traces between parallel runs and between two JVMs.
+
+### Results
+
+Seeds 1 to 10,000 all pass at commit `e8ff8ac`. The figures below are from the same seeds at `288f0f1`, which took 10 minutes and 192 CPU minutes on 30 threads of a 32-core AMD
+EPYC machine. A seed with 1,000 workers takes several minutes.
+
+| Counted over all seeds | |
+|---|---|
+| Faults | 156,202 |
+| Faults at the proposal or the commit of a version's log entry | 680 |
+| Faults by committed build phase | queued 15,371; scan 39,725; train 4,919; partition 4,905; shards 10,990; commit 6,929; activate 1,651 |
+| Faults while an import is open | 64,123 |
+| Elections | 36,753 |
+| Answers and digests checked | 677,207 and 48,435 |
+
+The leader's traffic during one fault-free build with 1,000 workers, as the mean of the ten large seeds (simulated;
+30,000 rows in about 1,000 chunks, 143 shards, 4.0 s). Requests and replies count separately, and bytes are payload.
+
+| Method | Messages | Bytes | Grows with |
+|---|---|---|---|
+| `leader.sync` (heartbeats and catalog updates) | 12,083 | 20.2 MB | workers x seconds; workers x size of the log entries |
+| `version.load`, `version.activate`, `profile.usage` | 6,013 | 1.07 MB | workers |
+| `build.shard` | 285 | 0.08 MB | shards |
+| `build.reduce`, `build.train`, `build.value` | 192 | 0.16 MB | rounds x fan-out; open tree nodes |
+| `blob.fetch`, `blob.read` (checkpoints and manifest) | 82 | 0.12 MB | levels |
+| All | 18,657 | 21.6 MB | |
+
+The `leader.sync` bytes include the last entries of the preceding import, which workers fetch during the build; with the
+heartbeat interval of 3 s that 1,000 workers use, the same seed shows 40 MB. A
+production build has several shards per worker, so its `build.shard` row and its commit entry are larger. The table omits `build.run`, one call per batch of partitions.
+
+### Limits
+
+- The log model assumes that consensus is safe. Ratis, the rejoin protocol, Netty, TLS and HTTP do not run here, and a
+  coordinator's empty or old disk affects only its blobs. Coordinators are never removed.
+- Threads switch only where they block, so data races between two blocking points are not explored.
+- Work takes a random time that does not depend on its size, and links have no shared bandwidth. Simulated times say
+  nothing about speed, and memory is not limited.
+- Random faults damage blob files, not the scratch files of a running build.

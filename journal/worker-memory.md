@@ -124,3 +124,29 @@ With everything resident, the indirection is within the noise: 11.0, 12.0 and 13
 Keeping the first stage of paged-out codes resident. Paging out in the background before the first query.
 
 Codes off the heap. [direct-io.md](direct-io.md) later replaced the shrinking heap, and found collector settings that do matter.
+
+## The resulting rules
+
+| Data | When a worker loads it |
+|---|---|
+| Index files of the shards that it answers for, 57 or 58 bytes per row of 64 dimensions | during the build, before the version is published, while all resident indexes fit into 43% of the heap |
+| Its other index files of a latest version, second replicas before third ones | after the switch, while all fit into 28% of the heap; idle ones are evicted above 36% |
+| Any other index file | when a query needs it, two files at a time and one more per 2.3 GiB of heap; an index of an older version is evicted after 2 s without queries |
+| Cell files and row files of the shards that it answers for; under the plan `none`, the chunks whose first healthy replica it is | into the page cache, up to 60% of the memory outside the heap, but at least half of the heap size; cell files first: during the build as far as both versions fit, otherwise after the switch |
+
+A worker answers for the shards of a latest version whose first healthy replica it is, as the leader reports it. Their indexes are evicted last, so hedged
+calls do not displace them. Builds and large requests can reclaim the cache down to 19% of the heap.
+
+A query is answered with a cache of any size. A local index follows the same rules, with half of the heap as its cache.
+
+| Indexes in use | What a query reads | Speed |
+|---|---|---|
+| Fit into the cache | No index file | Full |
+| Up to about 7 times the cache, at 64 dimensions and the default leaf size | Codes are paged out as far as necessary. A scan reads and verifies the 16 KiB pages that it reaches | Half to a third from the page cache; otherwise the disk's |
+| Larger | Each remaining index file, whole and in turn | Many times slower: add workers or memory |
+
+A worker reads an index file whole before it pages out its codes, so the first query that needs it is slow. Codes return to the heap
+when there is room, or in place of those of an index that has been unused for a minute.
+
+Workers on one host share its memory equally. Builds evict no rows from the page cache. Rows that are not loaded yet are read from the disk, concurrently, so queries are slower
+for the first seconds of a version.

@@ -52,3 +52,16 @@ places its own files evenly, and moving the first replica of an index file disca
 - **Dropping once three replicas are confirmed**, the earlier rule, would remove the fourth replica that is being fetched
   for the missing zone. It could also drop a builder whose heartbeat was merely the last to arrive, with its row file.
   Replicas are now dropped only when all viable ones are confirmed.
+
+## The resulting rules
+
+Each replica of a file belongs in a zone of its own. A write is acknowledged in two zones, so imports and builds continue
+while one of three is down. `zone_violation_count` counts the files that lack a zone, and repair moves one of their
+replicas as soon as that zone has a live worker with free space.
+
+- A cluster with one or two zones uses those, and needs no third.
+- If only one worker is outside the largest zone, a write does not wait for it. Repair adds its replicas, unless it is less than a ninth of the workers.
+- A replica on a worker that is down counts for its zone until `repair_delay_seconds` have passed.
+- No worker receives more than three times the average load for a third zone. If less than a ninth of the workers are
+  outside the two largest zones, two zones therefore count as enough.
+- If the count stays above 0, restart or add workers in the zone that has the fewest, or free their disks.

@@ -1,4 +1,4 @@
-"""Refuses values that float32 changes by 1 or more, or merges, by the rules of docs/input.md."""
+"""Refuses values that float32 changes by 1 or more, or merges, by the rules of journal/input-formats.md."""
 
 from collections.abc import Callable
 from numbers import Integral

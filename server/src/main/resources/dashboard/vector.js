@@ -1,4 +1,4 @@
-// Parses a typed or pasted vector in the forms that docs/monitoring.md lists. Every character must belong to the form.
+// Parses a typed or pasted vector in the forms that journal/dashboard-diagnosis.md lists. Every character must belong to the form.
 // The result never depends on the dimension, so a wrong length cannot change the values.
 
 const NUMBER = /^[+-]?(\d+\.?\d*|\d+,\d+|\.\d+)(e[+-]?\d+)?$/i;
