@@ -38,10 +38,35 @@ Unlike ids, the values in an edit file identify a person, who may be deleted lat
 is replaced, and releases no later erasure before that. The first design compared the number of chunks that list the file. Splitting a merged chunk raises that
 number and would have hidden a later fall, so it is a hash of their names.
 
+## A restored catalog (K460)
+
+The first design replaced a listed chunk by its orphaned successor only if a file of the chunk was lost, and inferred from the rewritten edit files what
+that successor had folded. `LostDeletionTest` showed three failures, of which the last was not predicted:
+
+| Case | Result |
+|---|---|
+| The chunk had no column file, and the row files restored it | The correction was lost |
+| The restore came between the fold and the rewriting of the edit file | A listed correction overrode a later, folded one, and a version with the old values stayed |
+| A stopped worker had kept the old files | The correction was lost |
+
+| Option | Verdict |
+|---|---|
+| Keep the values in the edit file until the next backup | Defeats the erasure |
+| Also replace the chunks whose values have left an edit file | Misses the second case, since the files are rewritten 70 s after the fold at the earliest |
+| The leader replaces such chunks in the background | Reads resume at the decision, and would have the old values until then |
+| **A successor's name states its last folded revision, and `recover-deletions` adopts each one with a higher revision** | Chosen |
+
+Revisions jump at a recovery, so they order the folds of all histories. The rewriter applies to each source only the listed corrections above that revision, and
+the rows that no successor spans come from the chunk itself. Versions that predate the fold are retired. So is every build since the recovery that read the chunk,
+since its revision says nothing about the lost values. A folded correction thus survives `--discard`, as an erasure does.
+
+Until the decision, no chunk is compacted, merged or split, because a new chunk would hide the successor, and `orphan purge` keeps the successors. A chunk is never
+recovered from an older file, which would undo the erasures since.
+
 ## Limits
 
-Rows without labels cannot get one, since a version states whether it has labels. Two cases after a restored catalog are not handled, and not tested (K460): a folded
-correction of a chunk that had no column file, and a backup that is restored between a fold and the rewriting of its edit file.
+Rows without labels cannot get one, since a version states whether it has labels. If the lost history removed or erased corrected rows, and a stopped worker kept
+their chunk, a restored catalog can serve them again with their old values: no file has the new ones any longer.
 
 ## Measurements
 

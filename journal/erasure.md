@@ -53,4 +53,5 @@ The restored catalog can also list chunks that a compaction has deleted.
 
 For a chunk that the row files cannot restore, the leader takes the newest orphaned successor in its id range, and runs an ordinary compaction
 from that source. An uncommitted successor is as good, because it lacks only deleted rows. A chunk without a successor is dropped if the edit
-files cover its whole range. Versions that lose a row are retired; the lost history had retired them too.
+files cover its whole range. Versions that lose a row are retired; the lost history had retired them too. A successor with
+[folded corrections](corrections.md#a-restored-catalog-k460) is adopted even if the chunk is intact.

@@ -4,17 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.simulation.DeletionScenario.ALL_ROWS;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
+import static org.gngtree.simulation.DeletionScenario.DIMENSION;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Deletion;
+import org.gngtree.api.Filter;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.api.OrphanedFile;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.StoredRow;
+import org.gngtree.api.UpdateRequest;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.junit.jupiter.api.Test;
@@ -163,6 +172,100 @@ class LostDeletionTest {
                     "recovery", () -> scenario.getStatus().versions().isEmpty() ? null : "version 1 is retained");
             scenario.buildVersion();
             scenario.checkPersons("p1", "folded");
+        });
+    }
+
+    /** The row files restore such a chunk bit for bit, so none of its files stays lost. */
+    @ParameterizedTest(name = "backup after the correction: {0}")
+    @ValueSource(booleans = {true, false})
+    void foldedCorrectionOfAChunkWithoutAColumnFileSurvives(boolean knowsCorrection) {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            long importId = client.callWithRetries(
+                            "begin",
+                            api -> api.beginImport(DATASET, new ImportRequest(DIMENSION, 0, null, null, false), "bare"))
+                    .id();
+            client.runWithRetries("upload", api -> api.uploadChunk(importId, 0, null, scenario.encodeVector(0)));
+            client.callWithRetries("commit", api -> api.commitImport(importId, 1));
+            scenario.awaitBuild(scenario.submitBuild());
+            Runnable restoreEarlyLog = cluster.backUpLog();
+            UpdateRequest update = new UpdateRequest(
+                    Filter.fromMap(Map.of("person", Map.of("exists", false))),
+                    ColumnValues.fromMap(Map.of("person", "named")),
+                    null);
+            scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, update, "update")));
+            Runnable restoreLog = knowsCorrection ? cluster.backUpLog() : restoreEarlyLog;
+            scenario.awaitBuild(scenario.submitBuild());
+            scenario.awaitErasure();
+            scenario.forceRecovery(restoreLog, List.of());
+            client.sleep(Duration.ofMinutes(5));
+
+            recoverDeletions(true);
+
+            scenario.awaitBuild(scenario.submitBuild());
+            assertThat(client.callWithRetries(
+                                    "query", api -> api.runQuery(DATASET, DeletionScenario.createPersonQuery("named")))
+                            .ids())
+                    .containsExactly(2000);
+        });
+    }
+
+    /** A stopped worker has kept the old files of the chunk, so the restored catalog misses none. */
+    @ParameterizedTest(name = "purge before the decision: {0}")
+    @ValueSource(booleans = {true, false})
+    void foldedCorrectionSurvivesBesideTheOldColumnFile(boolean purgesEarly) {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            Runnable restoreLog = cluster.backUpLog();
+            Blob columnFile = cluster.getCommittedCatalog()
+                    .requireBlob(scenario.listChunks().getFirst().labelBlobName());
+            scenario.scripted.listHolders(columnFile).getFirst().getMachine().cutPower();
+            scenario.updatePerson("p1", "folded", null);
+            scenario.buildVersion();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "rewrite", () -> scenario.listEdits().getFirst().firstRevision() == null ? "pending" : null);
+            scenario.forceRecovery(restoreLog, List.of());
+            if (purgesEarly) {
+                client.sleep(Duration.ofSeconds(30));
+                purgeOrphans();
+            }
+
+            recoverDeletions(true);
+
+            StoredRow row = client.callWithRetries("row", api -> api.getRow(DATASET, 51));
+            assertThat(row.attributes()).containsEntry("person", "folded");
+            assertThat(scenario.getStatus().versions()).isEmpty();
+            scenario.buildVersion();
+            scenario.checkPersons("p1", "folded");
+        });
+    }
+
+    /** The edit files still have the values, because an export delays their rewriting. The backup lists only the first correction. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void correctionsAreNotAppliedAgainToTheColumnFileThatHasThem(boolean applies) {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            scenario.updatePerson("p1", "first", null);
+            Runnable restoreLog = cluster.backUpLog();
+            scenario.updatePerson("first", "second", "second label");
+            Chunk replaced = scenario.listChunks().getFirst();
+            scenario.buildVersion();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "fold", () -> scenario.listChunks().contains(replaced) ? "pending" : null);
+            client.callWithRetries("export", api -> api.beginExport(DATASET, "export"));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "deletion", () -> scenario.findFiles(List.of("<row 51>")).isEmpty() ? null : "pending");
+            assertThat(scenario.listEdits()).allMatch(edit -> edit.firstRevision() == null);
+            scenario.forceRecovery(restoreLog, List.of());
+
+            recoverDeletions(applies);
+
+            StoredRow row = client.callWithRetries("row", api -> api.getRow(DATASET, 51));
+            assertThat(row.attributes()).containsEntry("person", "second");
+            assertThat(scenario.getStatus().versions()).isEmpty();
+            scenario.buildVersion();
+            scenario.checkPersons("p1", "first", "second");
         });
     }
 

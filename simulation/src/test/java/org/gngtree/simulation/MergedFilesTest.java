@@ -16,6 +16,7 @@ import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.MatchedFile;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.MergedFiles;
@@ -181,6 +182,30 @@ class MergedFilesTest {
             scenario.verifyVersions();
             scenario.checkAnswer(
                     ALL_ROWS, client.callWithRetries("query", api -> api.runQuery(DATASET, ALL_ROWS.withVersion(1L))));
+        });
+    }
+
+    /** A stopped worker keeps the merged chunk. No orphaned piece has the rows of the removed file, and only one piece has the correction. */
+    @Test
+    void restoredCatalogCombinesACorrectedPieceWithTheMergedChunk() {
+        runWithMergedFiles(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            Blob merged = cluster.getCommittedCatalog()
+                    .requireBlob(scenario.listChunks().getFirst().blobName());
+            Blob columns = cluster.getCommittedCatalog()
+                    .requireBlob(scenario.listChunks().getFirst().labelBlobName());
+            assertThat(columns.replicas()).contains(merged.replicas().getFirst());
+            scenario.scripted.listHolders(merged).getFirst().getMachine().cutPower();
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, 5, "remove"));
+            scenario.updatePerson("p1", "folded", null);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "rewrite", () -> scenario.listEdits().getFirst().firstRevision() == null ? "pending" : null);
+            scenario.forceRecovery(restoreLog, List.of());
+
+            client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, true, "decision"));
+
+            assertThat(scenario.buildVersion().rowCount()).isEqualTo(FILE_COUNT * FILE_ROW_COUNT);
+            scenario.checkPersons("p1", "folded", "p4", "p9");
         });
     }
 

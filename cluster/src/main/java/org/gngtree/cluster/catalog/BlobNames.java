@@ -37,12 +37,19 @@ public final class BlobNames {
 
     /**
      * Returns the name of a file that a compaction or a merge writes. It states the dataset and the id range of its rows, so
-     * that a catalog which still lists the replaced chunk can find it.
+     * that a catalog which still lists the replaced chunk can find it, and the {@link #getFoldedRevision}.
      */
     public static String getReplacementName(
-            long ownerId, BlobKind kind, int index, String datasetKey, long firstId, long lastId, long contentHash) {
-        return getPrefix(ownerId, kind, index) + "-" + datasetKey + "-" + firstId + "-" + lastId + "-"
-                + Long.toHexString(contentHash);
+            long ownerId,
+            BlobKind kind,
+            int index,
+            String datasetKey,
+            long firstId,
+            long lastId,
+            long foldedRevision,
+            long contentHash) {
+        return getPrefix(ownerId, kind, index) + "-" + datasetKey + "-" + firstId + "-" + lastId + "-" + foldedRevision
+                + "-" + Long.toHexString(contentHash);
     }
 
     /** Returns the key in the name of an edit file, or of a chunk or column file that a compaction has written. */
@@ -59,6 +66,11 @@ public final class BlobNames {
     /** Returns the last id in a name of {@link #getReplacementName}. */
     public static long getLastId(String replacementName) {
         return Long.parseLong(replacementName.split("-", -1)[5]);
+    }
+
+    /** Returns the revision of the last correction that is folded into the chunk with the row file or column file {@code name}, or 0. */
+    public static long getFoldedRevision(String name) {
+        return findDatasetKey(name).isPresent() ? Long.parseLong(name.split("-", -1)[6]) : 0;
     }
 
     public static String getCodebooksName(long buildId, int fileIndex, long contentHash) {

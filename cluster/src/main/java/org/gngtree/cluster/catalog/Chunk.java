@@ -72,6 +72,11 @@ public record Chunk(
         return BlobNames.getContentHash(blobName);
     }
 
+    /** Returns the revision up to which the column file has all corrections, or 0 if it has none. */
+    public long findFoldedRevision() {
+        return BlobNames.getFoldedRevision(blobName);
+    }
+
     /** Returns the names of the row file and the column file. */
     public List<String> listBlobNames() {
         return labelBlobName == null ? List.of(blobName) : List.of(blobName, labelBlobName);

@@ -34,18 +34,23 @@ public final class ErasureCommands {
      * @param blobs the files of {@code successor}
      * @param rowCounts the rows of {@code successor} in each imported file of {@code replaced}
      */
-    public record Replacement(Chunk replaced, @Nullable Chunk successor, List<Blob> blobs, List<Integer> rowCounts) {}
+    public record Replacement(Chunk replaced, @Nullable Chunk successor, List<Blob> blobs, List<Integer> rowCounts) {
+        /** Returns the revision of the last correction that only the column file of {@code successor} has, or 0. */
+        long findNewFoldedRevision() {
+            return successor != null && successor.findFoldedRevision() > replaced.findFoldedRevision()
+                    ? successor.findFoldedRevision()
+                    : 0;
+        }
+    }
 
     /**
      * Replaces chunks, returns their number, and closes the import that owns the new files. It skips a chunk that has changed since it was
      * read, and all of them while a build or an export is running. No version or build loses a row, because deleted rows never gain a reader.
      *
-     * @param recoversChunks whether the chunks are lost, and their successors stem from a compaction that a recovery has lost. The versions
-     *     and builds that need an erased row then end, as they did in the lost history
-     * @param foldedRevision likewise, the last correction that the lost history has folded into the successors, or 0
+     * @param recoversChunks whether the successors stem from a compaction that a recovery has lost. The versions and builds that need an
+     *     erased row or a replaced value then end, as they did in the lost history
      */
-    public record ReplaceChunks(
-            long ownerId, String dataset, List<Replacement> replacements, boolean recoversChunks, long foldedRevision)
+    public record ReplaceChunks(long ownerId, String dataset, List<Replacement> replacements, boolean recoversChunks)
             implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
@@ -60,9 +65,12 @@ public final class ErasureCommands {
             }
             editor.putImport(owner.closeAsCommitted(0, List.of()));
             DatasetInput input = replaceInput(current.input(), applicable);
+            Map<Chunk, Long> recoveredRevisions = applicable.values().stream()
+                    .filter(replacement -> recoversChunks && replacement.findNewFoldedRevision() > 0)
+                    .collect(Collectors.toMap(Replacement::replaced, Replacement::findNewFoldedRevision));
             List<Build> incompleteBuilds = Stream.concat(
                             readers.listIncompleteBuilds(input).stream(),
-                            readers.streamEarlierReaders(applicable.keySet(), foldedRevision))
+                            readers.streamOldValueReaders(recoveredRevisions, catalog.computeNumberFloor()))
                     .distinct()
                     .toList();
             if (!recoversChunks && !incompleteBuilds.isEmpty()) {
@@ -74,7 +82,7 @@ public final class ErasureCommands {
                 replacement.replaced.listBlobNames().forEach(editor::removeBlob);
                 replacement.blobs.forEach(editor::putBlob);
             }
-            if (input.countRows() != current.input().countRows()) {
+            if (input.countRows() != current.input().countRows() || !recoveredRevisions.isEmpty()) {
                 editor.advanceDatasetRevision(dataset);
             }
             editor.putCompactedDataset(
@@ -82,7 +90,7 @@ public final class ErasureCommands {
             // The parts of an export no longer have the rows of its revision.
             for (long exportId : input.edits().exports().keySet()) {
                 editor.putImport(catalog.requireImport(exportId)
-                        .closeAsAborted("some of its rows were erased before the recovery"));
+                        .closeAsAborted("some of its rows were erased or corrected before the recovery"));
             }
             return applicable.size();
         }
@@ -138,10 +146,12 @@ public final class ErasureCommands {
         private static List<Version> endBuilds(CatalogEditor editor, Dataset current, List<Build> builds) {
             builds.stream()
                     .filter(build -> build.version() == null)
-                    .forEach(build -> editor.putBuild(build.withOutcome(
-                            BuildState.FAILED,
-                            Build.Outcome.createUncommitted(
-                                    "some of its rows were erased before the recovery; submit another build"))));
+                    .forEach(
+                            build -> editor.putBuild(
+                                    build.withOutcome(
+                                            BuildState.FAILED,
+                                            Build.Outcome.createUncommitted(
+                                                    "some of its rows were erased or corrected before the recovery; submit another build"))));
             return current.versions().stream()
                     .filter(version -> builds.stream().anyMatch(build -> build.id() == version.buildId()))
                     .toList();

@@ -2,8 +2,9 @@ package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -113,12 +114,19 @@ public final class InputReaders {
                 .toList();
     }
 
-    /** Returns the builds from before {@code revision} that read one of {@code chunks}. */
-    Stream<Build> streamEarlierReaders(Set<Chunk> chunks, long revision) {
+    /**
+     * Returns the readers of the chunks in {@code foldedRevisions} that can lack a correction up to that revision. Only a version from before
+     * the recovery, whose number is at most {@code numberFloor}, is known to have the corrections up to its own revision.
+     */
+    Stream<Build> streamOldValueReaders(Map<Chunk, Long> foldedRevisions, long numberFloor) {
         return dataset.input().files().stream()
-                .filter(file -> file.chunks().stream().anyMatch(chunks::contains))
-                .flatMap(this::streamReaders)
-                .filter(build -> build.specification().resolveRevision() < revision);
+                .flatMap(file -> file.chunks().stream()
+                        .filter(foldedRevisions::containsKey)
+                        .flatMap(chunk -> streamReaders(file)
+                                .filter(build -> build.version() == null
+                                        || build.version().number() > numberFloor
+                                        || build.specification().resolveRevision()
+                                                < Objects.requireNonNull(foldedRevisions.get(chunk)))));
     }
 
     private Stream<Build> streamReaders(InputFile file) {

@@ -10,6 +10,7 @@ import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
+import org.gngtree.cluster.erasure.ChunkRecovery;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanService;
@@ -63,6 +64,7 @@ public final class DeletionService {
         }
         List<EditSection> lostSections =
                 new EditRecovery(node, committer).restoreListedEdits(dataset, orphaned.loadSections(names));
+        new ChunkRecovery(node, orphans, committer.edits).recoverFoldedChunks(dataset);
         if (applies && (isRepetition || !names.isEmpty())) {
             revision = committer.commitEdit(
                     dataset,

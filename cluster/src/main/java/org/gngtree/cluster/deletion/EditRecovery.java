@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Chunk;
@@ -47,9 +46,7 @@ record EditRecovery(NodeContext node, EditCommitter committer) {
 
     /** Commits the corrections among {@code sections} as one edit. Those without values are in the column files of the lost compactions. */
     void repeatCorrections(String dataset, List<EditSection> sections, String key, ClientRequest request) {
-        List<EditSection.Correction> lost = sections.stream()
-                .flatMap(section -> Stream.ofNullable(section.correction()))
-                .toList();
+        List<EditSection.Correction> lost = EditSection.listPendingCorrections(sections);
         if (lost.isEmpty()) {
             return;
         }

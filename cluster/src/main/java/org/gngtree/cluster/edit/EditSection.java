@@ -1,5 +1,6 @@
 package org.gngtree.cluster.edit;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,11 +19,21 @@ import org.jspecify.annotations.Nullable;
  */
 public record EditSection(
         long originId, long revision, IdSet ids, @Nullable Correction correction) {
-    /** Returns whether this is a correction of rows of {@code chunk} whose values have left the file. */
-    public boolean isFoldedInto(Chunk chunk) {
-        return correction != null
-                && ids.selectChunks(List.of(chunk)).countIds()
-                        > correction.pendingIds.selectChunks(List.of(chunk)).countIds();
+    /**
+     * Returns the corrections among {@code sections}, which are in the order of their commits, for the rows that may still lack them. A row
+     * into which a correction is folded has all earlier ones too, even if their files have not been rewritten yet.
+     */
+    public static List<Correction> listPendingCorrections(List<EditSection> sections) {
+        List<Correction> pending = new ArrayList<>();
+        IdSet foldedIds = IdSet.fromIds();
+        for (EditSection section : sections.reversed()) {
+            if (section.correction != null) {
+                pending.add(new Correction(
+                        section.correction.pendingIds.subtractSet(foldedIds), section.correction.values));
+                foldedIds = IdSet.uniteSets(List.of(foldedIds, section.ids.subtractSet(section.correction.pendingIds)));
+            }
+        }
+        return pending.reversed();
     }
 
     /** Returns the section as part of a rewritten file of {@code edit}, with values only for the rows in {@code chunks}, which are in id order. */

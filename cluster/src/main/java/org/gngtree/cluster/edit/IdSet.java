@@ -61,6 +61,19 @@ public final class IdSet {
         return new IdSet(union);
     }
 
+    /** Returns the ids that {@code other} lacks. */
+    IdSet subtractSet(IdSet other) {
+        SortedMap<Integer, RoaringBitmap> difference = new TreeMap<>();
+        for (int index = 0; index < segments.length; index++) {
+            int otherIndex = Arrays.binarySearch(other.segments, segments[index]);
+            difference.put(
+                    segments[index],
+                    otherIndex < 0 ? bitmaps[index] : RoaringBitmap.andNot(bitmaps[index], other.bitmaps[otherIndex]));
+        }
+        difference.values().removeIf(RoaringBitmap::isEmpty);
+        return new IdSet(difference);
+    }
+
     public boolean isEmpty() {
         return segments.length == 0;
     }
@@ -87,6 +100,11 @@ public final class IdSet {
         }
         int index = Arrays.binarySearch(segments, (int) (id / SEGMENT_ID_COUNT));
         return index >= 0 && bitmaps[index].contains((int) id);
+    }
+
+    /** Returns whether this set has each id from {@code firstId} to {@code lastId}. */
+    public boolean containsRange(long firstId, long lastId) {
+        return listIds(firstId, lastId).length > lastId - firstId;
     }
 
     public long countIds() {

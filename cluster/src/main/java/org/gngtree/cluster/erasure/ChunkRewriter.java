@@ -8,8 +8,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
@@ -39,6 +42,7 @@ import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnFile;
 import org.gngtree.core.attributes.ColumnSet;
+import org.gngtree.core.attributes.CorrectedRows;
 import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
@@ -138,14 +142,12 @@ public final class ChunkRewriter {
                 return Result.createEmpty(request);
             }
             ChunkIds ids = ChunkIds.fromIds(Arrays.copyOf(rows.getIds(), rows.getRowCount()));
-            localFiles.add(writeRows(request, rows, ids));
-            Corrections corrections = edits.loadCorrections(chunk.selectRevision(request.erasable.revision()));
+            NavigableMap<Long, Corrections> corrections = loadMissingCorrections(request);
             Map<String, AttributeColumn> values = node.scheduler()
                     .runWork(
                             Scheduler.WorkClass.BACKGROUND,
-                            () -> corrections
-                                    .resolveRows(rows.getRowCount(), rows::getId)
-                                    .applyTo(collector.buildColumns(), rows.getRowCount()));
+                            () -> resolveRows(corrections, rows).applyTo(collector.buildColumns(), rows.getRowCount()));
+            localFiles.add(writeRows(request, rows, ids, !values.isEmpty()));
             if (!values.isEmpty()) {
                 localFiles.add(writeColumns(request, rows, ColumnSet.fromColumns(values), ids));
             }
@@ -173,6 +175,28 @@ public final class ChunkRewriter {
                         .map(file -> replicator.replicateLocalBlob(file, request.index))
                         .toList(),
                 result.rowCounts);
+    }
+
+    /** Returns the corrections to fold that the column file of each source lacks, by its first used id. */
+    private NavigableMap<Long, Corrections> loadMissingCorrections(Request request) {
+        Chunk chunk = request.erasable.chunk().selectRevision(request.erasable.revision());
+        NavigableMap<Long, Corrections> corrections = new TreeMap<>();
+        for (Source source : request.sources) {
+            List<ChunkCorrection> missing = chunk.corrections().stream()
+                    .filter(correction -> correction.revision() > source.findFoldedRevision())
+                    .toList();
+            corrections.put(source.firstUsedId, edits.loadCorrections(chunk.withEdits(List.of(), missing)));
+        }
+        return corrections;
+    }
+
+    private static CorrectedRows resolveRows(NavigableMap<Long, Corrections> correctionsByFirstId, RowBlock rows) {
+        CorrectedRows.Builder corrected = new CorrectedRows.Builder();
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            long id = rows.getId(row);
+            correctionsByFirstId.floorEntry(id).getValue().resolveRow(id, row, corrected);
+        }
+        return corrected.buildRows();
     }
 
     private long estimateSourceBytes(Source source) {
@@ -267,12 +291,12 @@ public final class ChunkRewriter {
         return rowCounts;
     }
 
-    private Blob writeRows(Request request, RowBlock rows, ChunkIds ids) {
+    private Blob writeRows(Request request, RowBlock rows, ChunkIds ids, boolean hasColumns) {
         try (TemporaryFile file =
                 store.createTemporaryFile((long) rows.getRowCount() * rows.getDimension() * Float.BYTES)) {
             return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
                 String name = request.createName(
-                        BlobKind.CHUNK, rows, InputChecksum.sumContents(rows.getId(0), rows, _ -> true));
+                        BlobKind.CHUNK, rows, hasColumns, InputChecksum.sumContents(rows.getId(0), rows, _ -> true));
                 ChunkFile.write(output, name, rows.getDimension(), rows.getValues(), ids);
                 return name;
             }));
@@ -302,7 +326,7 @@ public final class ChunkRewriter {
     private Blob writeColumns(Request request, RowBlock rows, ColumnSet columns, ChunkIds ids) {
         try (TemporaryFile file = store.createTemporaryFile(columns.countBytes())) {
             return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                String name = request.createName(BlobKind.LABELS, rows, columns.computeHash());
+                String name = request.createName(BlobKind.LABELS, rows, true, columns.computeHash());
                 ColumnFile.writeColumns(output, name, columns, ids);
                 return name;
             }));
@@ -358,6 +382,14 @@ public final class ChunkRewriter {
                     chunk.firstId(),
                     chunk.getLastId());
         }
+
+        Source withUsedIds(long newFirstId, long newLastId) {
+            return new Source(rowFile, columnFile, firstId, listed, newFirstId, newLastId);
+        }
+
+        long findFoldedRevision() {
+            return columnFile == null ? 0 : BlobNames.getFoldedRevision(columnFile.name());
+        }
     }
 
     /**
@@ -378,9 +410,22 @@ public final class ChunkRewriter {
             return boundaryIds[boundaryIds.length - 1];
         }
 
-        String createName(BlobKind kind, RowBlock rows, long contentHash) {
+        /** A name states a folded revision only if the chunk has a column file, so that a recovery can tell when that is missing. */
+        String createName(BlobKind kind, RowBlock rows, boolean hasColumns, long contentHash) {
+            long foldedRevision = LongStream.concat(
+                            sources.stream().mapToLong(Source::findFoldedRevision),
+                            erasable.chunk().selectRevision(erasable.revision()).corrections().stream()
+                                    .mapToLong(ChunkCorrection::revision))
+                    .reduce(0, Math::max);
             return BlobNames.getReplacementName(
-                    ownerId, kind, index, datasetKey, rows.getId(0), rows.getId(rows.getRowCount() - 1), contentHash);
+                    ownerId,
+                    kind,
+                    index,
+                    datasetKey,
+                    rows.getId(0),
+                    rows.getId(rows.getRowCount() - 1),
+                    hasColumns ? foldedRevision : 0,
+                    contentHash);
         }
     }
 

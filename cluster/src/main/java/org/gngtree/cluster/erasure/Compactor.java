@@ -3,53 +3,46 @@ package org.gngtree.cluster.erasure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import org.gngtree.api.ApiException;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
-import org.gngtree.cluster.catalog.EditCommands;
-import org.gngtree.cluster.catalog.ErasureCommands;
-import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.MergeCommands;
-import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Backoff;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.LostEdits;
 import org.gngtree.cluster.storage.ReplicaHealth;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the chunks whose deleted rows or old values nothing reads any longer, and the lost chunks that a compaction before a recovery has replaced.
  * It also has small files merged. Runs on the leader, on one thread. See journal/erasure.md.
  */
 final class Compactor {
-    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-
-    /** Keeps a batch far below the idle timeout of its import and the size limit of a command. */
-    private static final int BATCH_CHUNKS_PER_WORKER = 8;
-
-    private static final int MAX_BATCH_CHUNK_COUNT = 1024;
     private static final int MAX_BATCH_MERGE_COUNT = 16;
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(2);
 
     private final NodeContext node;
     private final Leadership leadership;
     private final ChunkRecovery recovery;
+    private final Predicate<String> isUnrestorable;
+    private final ChunkReplacer replacer;
     private final FileRegrouper regrouper;
 
     /** The chunks whose last attempt has failed. */
     private final Map<String, Backoff> backoffs = new ConcurrentHashMap<>();
 
-    Compactor(NodeContext node, Leadership leadership, ChunkRecovery recovery) {
+    /** {@code isUnrestorable} accepts the name of a chunk that has no replica, and of which the row files lack rows. */
+    Compactor(NodeContext node, Leadership leadership, ChunkRecovery recovery, Predicate<String> isUnrestorable) {
         this.node = node;
         this.leadership = leadership;
         this.recovery = recovery;
+        this.isUnrestorable = isUnrestorable;
+        this.replacer = new ChunkReplacer(node, leadership::getCatalog, leadership::commitCommand, this::delayRetry);
         this.regrouper = new FileRegrouper(node);
     }
 
@@ -60,10 +53,16 @@ final class Compactor {
             Tasks.tryAction("Compacting " + name, () -> {
                 dropSupersededFiles(name);
                 for (boolean hasProgress = true; hasProgress && leadership.isCurrent(); ) {
-                    hasProgress = recoverChunks(name) || compactBatch(name) || mergeBatch(name);
+                    hasProgress = recoverChunks(name) || (isDecided(name) && (compactBatch(name) || mergeBatch(name)));
                 }
             });
         }
+    }
+
+    /** A new chunk would hide the orphaned successor of the old one, which can be the only file with a correction. */
+    private boolean isDecided(String name) {
+        Catalog catalog = leadership.getCatalog();
+        return new LostEdits(catalog).isReadable(catalog, name);
     }
 
     private void dropSupersededFiles(String name) {
@@ -93,12 +92,13 @@ final class Compactor {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Dataset dataset = catalog.requireDataset(name);
-        List<Chunk> lostChunks = recovery.listLostChunks(health, dataset).stream()
+        List<Chunk> lostChunks = streamLostChunks(health, dataset)
                 .filter(this::isDue)
-                .limit(countBatchChunks(catalog))
+                .limit(ChunkReplacer.countBatchChunks(catalog))
                 .toList();
         lostChunks.forEach(this::delayRetry);
-        return !lostChunks.isEmpty() && replaceChunks(dataset, recovery.planTasks(catalog, dataset, lostChunks), true);
+        return !lostChunks.isEmpty()
+                && replacer.replaceChunks(dataset, recovery.planTasks(catalog, dataset, lostChunks), true);
     }
 
     private boolean compactBatch(String name) {
@@ -109,75 +109,30 @@ final class Compactor {
         }
         InputReaders readers = new InputReaders(catalog, dataset);
         return !readers.forbidsReplacement()
-                && replaceChunks(
+                && replacer.replaceChunks(
                         dataset,
                         readers.listErasableChunks().stream()
                                 .filter(erasable -> isDue(erasable.chunk()))
-                                .limit(countBatchChunks(catalog))
-                                .map(erasable -> new Task(
+                                .limit(ChunkReplacer.countBatchChunks(catalog))
+                                .map(erasable -> new ChunkReplacer.Task(
                                         erasable,
                                         erasable.countKeptRows() == 0
                                                 ? List.of()
-                                                : List.of(ChunkRewriter.Source.fromChunk(catalog, erasable)),
-                                        SnapshotKey.NO_EDIT))
+                                                : List.of(ChunkRewriter.Source.fromChunk(catalog, erasable))))
                                 .toList(),
                         false);
     }
 
-    /** Returns whether a chunk was replaced. */
-    private boolean replaceChunks(Dataset dataset, List<Task> tasks, boolean recoversChunks) {
-        if (tasks.isEmpty()) {
-            return false;
-        }
-        long ownerId = leadership.commitCommand(
-                EditCommands.createOwner(dataset, node.scheduler().getRandomLong()));
-        Catalog catalog = leadership.getCatalog();
-        List<Optional<ErasureCommands.Replacement>> results = node.tasks()
-                .mapParallel(
-                        IntStream.range(0, tasks.size()).boxed().toList(),
-                        Math.max(1, catalog.listWorkers().size()),
-                        index -> tryRewriteChunk(catalog, dataset, ownerId, index, tasks.get(index)));
-        IntStream.range(0, tasks.size())
-                .filter(index -> results.get(index).isEmpty())
-                .forEach(index -> delayRetry(tasks.get(index).erasable.chunk()));
-        try {
-            return leadership.commitCommand(new ErasureCommands.ReplaceChunks(
-                            ownerId,
-                            dataset.name(),
-                            results.stream().flatMap(Optional::stream).toList(),
-                            recoversChunks,
-                            tasks.stream().mapToLong(Task::foldedRevision).max().orElseThrow()))
-                    > 0;
-        } catch (ApiException error) {
-            leadership.commitCommand(new ImportCommands.AbortImport(ownerId));
-            throw error;
-        }
-    }
-
-    private Optional<ErasureCommands.Replacement> tryRewriteChunk(
-            Catalog catalog, Dataset dataset, long ownerId, int index, Task task) {
-        Chunk chunk = task.erasable.chunk();
-        var request = new ChunkRewriter.Request(
-                ownerId,
-                index,
-                catalog.computeDatasetKey(dataset.name()),
-                task.erasable,
-                task.sources,
-                dataset.input().listFileBoundaries(chunk));
-        try {
-            ChunkRewriter.Result result = ChunkRewriter.requestRewrite(node, request);
-            return Optional.of(
-                    new ErasureCommands.Replacement(chunk, result.chunk(), result.blobs(), result.rowCounts()));
-        } catch (ApiException error) {
-            LOG.warn("Compacting chunk {} failed: {}", task.erasable.chunk().blobName(), error.getMessage());
-            return Optional.empty();
-        }
-    }
-
-    private static int countBatchChunks(Catalog catalog) {
-        return Math.min(
-                MAX_BATCH_CHUNK_COUNT,
-                BATCH_CHUNKS_PER_WORKER * catalog.listWorkers().size());
+    /** Returns the chunks that the row files cannot restore, or whose column file is lost. */
+    private Stream<Chunk> streamLostChunks(ReplicaHealth health, Dataset dataset) {
+        Catalog catalog = health.getCatalog();
+        return catalog.findEpoch().clusterId() == null
+                ? Stream.of()
+                : dataset.input().files().stream()
+                        .flatMap(file -> file.chunks().stream())
+                        .filter(chunk -> isUnrestorable.test(chunk.blobName())
+                                || (chunk.labelBlobName() != null
+                                        && health.isLost(catalog.requireBlob(chunk.labelBlobName()))));
     }
 
     private boolean isDue(Chunk chunk) {
@@ -189,7 +144,4 @@ final class Compactor {
         backoffs.computeIfAbsent(chunk.blobName(), _ -> new Backoff(node.scheduler(), MAX_RETRY_DELAY))
                 .startDelay();
     }
-
-    /** {@code sources} is empty if no row remains. See {@link ErasureCommands.ReplaceChunks} for {@code foldedRevision}. */
-    record Task(InputReaders.ErasableChunk erasable, List<ChunkRewriter.Source> sources, long foldedRevision) {}
 }

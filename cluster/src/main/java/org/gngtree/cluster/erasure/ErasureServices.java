@@ -11,9 +11,9 @@ import org.gngtree.cluster.orphan.OrphanService;
 public record ErasureServices(NodeContext node, ErasureMonitor monitor, OrphanService orphans, EditCache edits) {
     private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(2);
 
-    /** Compacts chunks and confirms erasures until {@code leadership} ends. See {@link ChunkRecovery} for {@code isUnrestorable}. */
+    /** Compacts chunks and confirms erasures until {@code leadership} ends. See {@link Compactor} for {@code isUnrestorable}. */
     public void startErasure(Leadership leadership, Predicate<String> isUnrestorable) {
-        Compactor compactor = new Compactor(node, leadership, new ChunkRecovery(node, orphans, edits, isUnrestorable));
+        Compactor compactor = new Compactor(node, leadership, new ChunkRecovery(node, orphans, edits), isUnrestorable);
         node.tasks()
                 .repeatWhile(
                         "Compacting chunks", leadership::isCurrent, COMPACTION_INTERVAL, compactor::compactDatasets);

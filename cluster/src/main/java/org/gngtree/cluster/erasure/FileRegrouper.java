@@ -25,6 +25,7 @@ import org.gngtree.cluster.catalog.MergedFile;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.LostEdits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,6 +80,8 @@ public final class FileRegrouper {
             if (dataset == null || fileIds.isEmpty()) {
                 return;
             }
+            // The pieces would hide the orphaned successor of the chunk, which can be the only file with a correction.
+            new LostEdits(node.getCatalog()).checkReadable(node.getCatalog(), name);
             if (!dataset.input().edits().exports().isEmpty()) {
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE,

@@ -75,12 +75,23 @@ public final class LostEdits {
                 && current.getGeneration(dataset) <= current.findEpoch().computeIdFloor();
     }
 
+    /** Returns whether {@link #checkReadable} passes. */
+    public boolean isReadable(Catalog current, String dataset) {
+        return !lacksDecision(current, dataset) && !awaitsReports(current, dataset);
+    }
+
+    /** Returns whether a decision may need the orphaned file {@code name}: an edit file, or the output of a compaction. */
+    boolean needsFile(String name) {
+        return awaitsDecision(catalog, name)
+                || catalog.datasets().values().stream()
+                        .anyMatch(dataset -> belongsTo(catalog, dataset, name)
+                                && !BlobKind.EDIT.matchesName(name)
+                                && !isReadable(catalog, dataset.name()));
+    }
+
     /** Throws if {@code dataset} may have rows in {@code current} whose deletion was acknowledged. */
     public void checkReadable(Catalog current, String dataset) {
-        Dataset found = lastOwnersByKey.isEmpty() ? null : current.datasets().get(dataset);
-        if (found != null
-                && lastOwnersByKey.getOrDefault(current.computeDatasetKey(dataset), 0L)
-                        > found.input().edits().recoveredOwnerId()) {
+        if (lacksDecision(current, dataset)) {
             throw new ApiException(
                     ErrorCode.RECOVERY_REQUIRED,
                     "the restored catalog lacks deletions of rows of dataset '" + dataset
@@ -107,6 +118,13 @@ public final class LostEdits {
                     "no running worker has the edit file of the last lost deletion of dataset '" + dataset
                             + "'; start or remove the stopped workers");
         }
+    }
+
+    private boolean lacksDecision(Catalog current, String dataset) {
+        Dataset found = lastOwnersByKey.isEmpty() ? null : current.datasets().get(dataset);
+        return found != null
+                && lastOwnersByKey.getOrDefault(current.computeDatasetKey(dataset), 0L)
+                        > found.input().edits().recoveredOwnerId();
     }
 
     private boolean hasReport(String worker) {

@@ -98,12 +98,13 @@ public final class OrphanedFiles {
         });
     }
 
-    /** Deletes the marked files of {@code ownerId} that {@code catalog} does not list, except the undecided {@link LostEdits}. */
+    /** Deletes the marked files of {@code ownerId} that {@code catalog} does not list, except those of undecided {@link LostEdits}. */
     public void purgeFiles(Catalog catalog, long ownerId) {
+        LostEdits lostEdits = new LostEdits(catalog);
         for (String name : markedNames) {
             if (BlobNames.getOwnerId(name) == ownerId
                     && findListedBlob(catalog, name) == null
-                    && !LostEdits.awaitsDecision(catalog, name)) {
+                    && !lostEdits.needsFile(name)) {
                 store.deleteBlob(name);
                 removeMarker(name);
             }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.gngtree.cluster.catalog.Chunk;
@@ -55,6 +56,23 @@ class EditFileTest {
 
         assertThat(LongStream.range(0, 12).filter(new LiveRows(chunks, IdSet.fromIds(4, 9))::containsId))
                 .containsExactly(2L, 3L, 5L, 8L);
+    }
+
+    /** The file of the second correction was rewritten after rows 2 and 4 were folded, and that of the first was not. */
+    @Test
+    void correctionIsNotPendingForARowThatHasALaterOneFolded() {
+        List<EditSection> sections = List.of(
+                createCorrection(IdSet.fromIds(1, 2, 3, EPOCH_START), IdSet.fromIds(1, 2, 3, EPOCH_START)),
+                createCorrection(IdSet.fromIds(2, 3, 4), IdSet.fromIds(3)),
+                new EditSection(7, 0, IdSet.fromIds(1), null));
+
+        assertThat(EditSection.listPendingCorrections(sections))
+                .map(correction -> correction.pendingIds().listIds(0, EPOCH_START))
+                .containsExactly(new long[] {1, 3, EPOCH_START}, new long[] {3});
+    }
+
+    private static EditSection createCorrection(IdSet ids, IdSet pendingIds) {
+        return new EditSection(7, 0, ids, new EditSection.Correction(pendingIds, new TreeMap<>()));
     }
 
     private static EditFile encodeDeletion(IdSet ids) {
