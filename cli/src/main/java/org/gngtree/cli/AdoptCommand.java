@@ -34,7 +34,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "adopt",
         description =
-                "Move all running nodes to the cluster that a restore or a forced recovery has created. Repeat it for the nodes that it reports as missed.")
+                "Move all running nodes to the cluster that a restore or a forced recovery has created. Repeat it for the nodes that it reports as missed.",
+        footer = "On a loopback cluster, first start the nodes with 'cluster start --timeout 0', which reports them"
+                + " as not ready.")
 @SuppressWarnings("NullAway.Init") // Picocli sets required options.
 final class AdoptCommand implements Callable<Integer> {
     /** Each node first searches for its former leader, which takes seconds. */

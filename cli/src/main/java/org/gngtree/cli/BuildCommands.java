@@ -26,14 +26,17 @@ final class BuildCommands {
         this.console = console;
     }
 
-    @Command(name = "submit", description = "Queue a build of the dataset's current rows.")
+    @Command(
+            name = "submit",
+            description = "Queue a build of the dataset's current rows.",
+            footer = "Interrupting the command does not cancel the build.")
     void submitBuild(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @Mixin BuildOptions buildOptions,
             @Option(
                             names = "--idempotency-key",
                             paramLabel = "KEY",
-                            description = "Submissions with the same key create one build.")
+                            description = "Submissions with the same key, of printable ASCII, create one build.")
                     @Nullable
                     String idempotencyKey,
             @Option(names = "--wait", description = WAIT_DESCRIPTION) boolean wait,
@@ -71,14 +74,24 @@ final class BuildCommands {
         }
     }
 
-    @Command(name = "profile", description = "Show the time and the resources that each worker used in each phase.")
+    @Command(
+            name = "profile",
+            description = "Show the time and the resources that each worker used in each phase.",
+            footer =
+                    "Nodes keep the last four builds until they restart; incomplete_workers names those that lack this"
+                            + " one. A phase with little idle time is limited by the processors. A max_cpu_seconds far above the"
+                            + " mean indicates skew. Much idle time on every worker indicates barriers, the disk or the network.")
     void showProfile(
             @Parameters(paramLabel = "ID", description = "A running or recent build.") long buildId,
             @Mixin ConnectionOptions connection) {
         console.printResult(ProfileReport.create(fetchProfile(buildId, connection)));
     }
 
-    @Command(name = "trace", description = "Print the tasks of each node as a Chrome trace, which Perfetto opens.")
+    @Command(
+            name = "trace",
+            description = "Print the tasks of each node as a Chrome trace, which Perfetto opens.",
+            footer = "The first process has the phases, and each node is a further one. Its counters are the mean rates"
+                    + " in each phase.")
     void printTrace(
             @Parameters(paramLabel = "ID", description = "A running or recent build.") long buildId,
             @Mixin ConnectionOptions connection) {

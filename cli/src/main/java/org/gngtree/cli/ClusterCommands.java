@@ -29,7 +29,14 @@ final class ClusterCommands {
 
     @Command(
             name = "start",
-            description = "Create the cluster if needed, start the nodes that are down and wait until ready.")
+            description = "Create the cluster if needed, start the nodes that are down and wait until ready.",
+            footer = {
+                "The nodes share half of the machine's memory, but each gets a heap limit of 1 to 4 GiB, so many"
+                        + " busy nodes can exhaust a small machine. -Xmx in GNGTREE_JAVA_OPTIONS overrides the limit. The"
+                        + " command waits only 5 s for a paused node, provided that there is a leader.",
+                "D holds cluster.json and the directories nodes, logs and pids. A new cluster speaks plain HTTP on"
+                        + " loopback. If D has tokens, admin.token or query.token must be valid."
+            })
     void startCluster(
             @Option(names = "--directory", required = true, paramLabel = "D", description = DIRECTORY_DESCRIPTION)
                     Path directory,
@@ -69,7 +76,11 @@ final class ClusterCommands {
         printStatus(LoopbackCluster.startCluster(directory, shape, "", Duration.ofSeconds(timeoutSeconds)));
     }
 
-    @Command(name = "status", description = "Show the nodes and their processes.")
+    @Command(
+            name = "status",
+            description = "Show the nodes and their processes.",
+            footer = "A node is 'ready', 'joining' if it answers but has not caught up, 'unresponsive' if its process"
+                    + " does not answer within 3 s, or 'down' without a process.")
     void showCluster(
             @Option(names = "--directory", required = true, paramLabel = "D", description = DIRECTORY_DESCRIPTION)
                     Path directory)
@@ -79,7 +90,11 @@ final class ClusterCommands {
         }
     }
 
-    @Command(name = "stop", description = "End the processes and keep the data.")
+    @Command(
+            name = "stop",
+            description = "End the processes and keep the data.",
+            footer = "It signals only processes whose command line names a data directory in D, and fails if another"
+                    + " process keeps one locked. Stop a cluster before moving D.")
     void stopCluster(
             @Option(names = "--directory", required = true, paramLabel = "D", description = DIRECTORY_DESCRIPTION)
                     Path directory)

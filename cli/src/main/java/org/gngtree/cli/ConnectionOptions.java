@@ -30,7 +30,7 @@ final class ConnectionOptions {
     @Option(
             names = "--retry-timeout",
             paramLabel = "SECONDS",
-            description = "How long to retry while the cluster is unavailable. Default: 60.")
+            description = "How long to retry while the cluster is unavailable; 0 makes one attempt. Default: 60.")
     @Nullable
     Integer retryTimeoutSeconds;
 

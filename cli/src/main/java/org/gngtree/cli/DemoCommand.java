@@ -31,7 +31,9 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "demo",
-        description = "Start a temporary cluster, build an index and compare its answers with a full scan.")
+        description = "Start a temporary cluster, build an index and compare its answers with a full scan.",
+        footer = "Its nodes use the scalar kernels and no optimizing compiler to start quickly, so its times are no"
+                + " benchmark.")
 final class DemoCommand implements Callable<Integer> {
     private static final String DATASET = "demo";
     private static final int ROW_COUNT = 200_000;

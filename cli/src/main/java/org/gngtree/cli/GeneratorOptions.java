@@ -23,16 +23,29 @@ final class GeneratorOptions {
     @Option(
             names = "--distribution",
             paramLabel = "NAME",
-            description = "skewed (default), balanced, manifold, duplicates or uniform.")
+            description = {
+                "skewed (default): one Gaussian with 40%% of the rows, and 1,000 with Zipf weights. Centres are"
+                        + " uniform in [-1, 1]; the deviation is 1/i along axis i, times 0.5 to 1.5, and each cluster is"
+                        + " rotated.",
+                "balanced: the same Gaussians with equal weights.",
+                "manifold: unit vectors in overlapping clusters near a curved manifold of about 16 dimensions.",
+                "duplicates: exact copies of the centres of skewed.",
+                "uniform: independent coordinates in [-1, 1]."
+            })
     String distribution = "skewed";
 
-    @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
+    @Option(
+            names = "--seed",
+            paramLabel = "S",
+            description = "Equal options give the same bits on every machine. Default: 1.")
     long seed = 1;
 
     @Option(names = "--dimension", paramLabel = "D", description = "1 to 2048. Default: 64.")
     int dimension = 64;
 
-    @Option(names = "--sorted", description = "Store the rows in cluster order.")
+    @Option(
+            names = "--sorted",
+            description = "Store the rows in cluster order. They are no permutation of the unsorted rows.")
     boolean sorted;
 
     @Option(

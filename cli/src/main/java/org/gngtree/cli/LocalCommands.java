@@ -46,7 +46,12 @@ final class LocalCommands {
         this.console = console;
     }
 
-    @Command(name = "build", description = "Build an index in a directory. It has the same tree as a cluster's.")
+    @Command(
+            name = "build",
+            description = "Build an index in a directory. It has the same tree as a cluster's.",
+            footer = "The input may exceed the memory. DIR must be absent or empty, and not a mount point."
+                    + " construction_seconds omits file I/O and kernel warm-up; total_seconds omits only the start of the"
+                    + " JVM.")
     void buildIndex(
             @Parameters(arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES_DESCRIPTION)
                     List<String> files,
@@ -72,7 +77,10 @@ final class LocalCommands {
         console.printResult(new BuildResult(result, (System.nanoTime() - startNanos) / 1e9));
     }
 
-    @Command(name = "query", description = "Answer queries from a local index.")
+    @Command(
+            name = "query",
+            description = "Answer queries from a local index.",
+            footer = "Answers name version 1. The queries of a batch share its elapsed_seconds equally.")
     void queryIndex(
             @Parameters(paramLabel = "DIR", description = "The output of 'local build'.") Path indexDirectory,
             @Mixin QueryFileOption queryFile,

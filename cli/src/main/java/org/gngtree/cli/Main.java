@@ -3,16 +3,20 @@ package org.gngtree.cli;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gngtree.api.Release;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.ErrorMessages;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -21,7 +25,18 @@ import picocli.CommandLine.ScopeType;
         name = "gngtree",
         description = "Builds and queries a growing-neural-gas cluster tree with exact search.",
         synopsisSubcommandLabel = "COMMAND",
-        versionProvider = Main.VersionProvider.class)
+        versionProvider = Main.VersionProvider.class,
+        footer = {
+            "Results go to standard output, and progress and errors to standard error. A failure prints one line"
+                    + " that starts with 'gngtree:'. The exit status is 0 on success, 1 on failure and 2 for invalid"
+                    + " arguments.",
+            "Commands that reach a cluster read its token from GNGTREE_TOKEN. They move to the next endpoint"
+                    + " after a connection error, a 503, or 2 s without a sign of progress, and fail at once if every"
+                    + " endpoint refuses the first connection. A live node gets 2 minutes per request, and unlimited time"
+                    + " for 'dataset generate', --on-workers, 'verify' and 'scan'. All attempts of a write share one"
+                    + " idempotency key, so it takes effect once.",
+            "GNGTREE_JAVA_OPTIONS adds JVM options, such as -Xmx8g."
+        })
 public final class Main {
     private static final String PROGRAM_NAME = "gngtree";
 
@@ -55,13 +70,7 @@ public final class Main {
     static int runCommand(String[] arguments, PrintWriter out, PrintWriter err) {
         Console console = new Console(out, err, Boolean.getBoolean("gngtree.terminal"));
         Main main = new Main(console);
-        CommandLine commandLine = new CommandLine(main);
-        Map<String, Supplier<Object>> factories = createCommandFactories(console);
-        // Reading the annotations of all commands would dominate the start-up.
-        if (arguments.length > 0 && factories.containsKey(arguments[0])) {
-            factories.keySet().retainAll(List.of(arguments[0]));
-        }
-        factories.values().forEach(factory -> commandLine.addSubcommand(factory.get()));
+        CommandLine commandLine = main.createCommandLine(arguments);
         commandLine
                 .setOut(out)
                 .setErr(err)
@@ -69,6 +78,7 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setUsageHelpLongOptionsMaxWidth(30)
+                .setHelpFactory(ParagraphHelp::new)
                 .setParameterExceptionHandler((exception, _) -> main.reportUsageError(exception))
                 .setExecutionExceptionHandler((exception, _, _) -> main.reportFailure(exception, err));
         try {
@@ -76,6 +86,25 @@ public final class Main {
         } catch (OutOfMemoryError error) {
             return main.reportFailure(error, err);
         }
+    }
+
+    /** Returns the definitions of all commands. */
+    static CommandSpec describeCommands() {
+        PrintWriter unusedWriter = new PrintWriter(Writer.nullWriter());
+        return new Main(new Console(unusedWriter, unusedWriter, false))
+                .createCommandLine()
+                .getCommandSpec();
+    }
+
+    private CommandLine createCommandLine(String... arguments) {
+        CommandLine commandLine = new CommandLine(this);
+        Map<String, Supplier<Object>> factories = createCommandFactories(console);
+        // Reading the annotations of all commands would dominate the start-up.
+        if (arguments.length > 0 && factories.containsKey(arguments[0])) {
+            factories.keySet().retainAll(List.of(arguments[0]));
+        }
+        factories.values().forEach(factory -> commandLine.addSubcommand(factory.get()));
+        return commandLine;
     }
 
     /** Returns a factory for each command name, in the order of the help text. */
@@ -125,6 +154,27 @@ public final class Main {
         }
         console.printMessage(PROGRAM_NAME + ": " + ErrorMessages.describeFailure(failure));
         return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    /** Precedes each paragraph of a footer with an empty line. */
+    private static final class ParagraphHelp extends CommandLine.Help {
+        ParagraphHelp(CommandSpec command, ColorScheme colorScheme) {
+            super(command, colorScheme);
+        }
+
+        @Override
+        public String footer(Object... parameters) {
+            UsageMessageSpec usage = commandSpec().usageMessage();
+            String[] paragraphs =
+                    Stream.of(usage.footer()).map(paragraph -> "%n" + paragraph).toArray(String[]::new);
+            return join(
+                            ansi(),
+                            usage.width(),
+                            usage.adjustLineBreaksForWideCJKCharacters(),
+                            paragraphs,
+                            new StringBuilder())
+                    .toString();
+        }
     }
 
     /** Provides the output of {@code --version}. */

@@ -37,7 +37,8 @@ final class NodeCommands {
 
     @Command(
             name = "drain",
-            description = "Move all data off a worker. It is empty once 'node list' shows a blob count of 0.")
+            description =
+                    "Move all data off a worker. It is empty once 'node list' shows it alive with a blob count of 0.")
     void drainWorker(
             @Parameters(paramLabel = "NAME", description = "The worker.") String name,
             @Option(names = "--cancel", description = "Let the worker store data again.") boolean cancel,
@@ -50,7 +51,8 @@ final class NodeCommands {
 
     @Command(
             name = "remove",
-            description = "Forget a stopped node, revoke its key, and declare the data on its disk lost.")
+            description = "Forget a stopped node, revoke its key, and declare the data on its disk lost.",
+            footer = "One of two coordinators is removed while it runs.")
     void removeNode(
             @Parameters(paramLabel = "NAME", description = "The node.") String name,
             @Option(
@@ -64,7 +66,10 @@ final class NodeCommands {
         }
     }
 
-    @Command(name = "add", description = "Readmit a removed node, and make a running coordinator a voter.")
+    @Command(
+            name = "add",
+            description = "Readmit a removed node, and make a running coordinator a voter.",
+            footer = "Start the node afterwards. For a coordinator, the command waits for that start.")
     void addNode(
             @Parameters(paramLabel = "NAME", description = "The node.") String name,
             @Mixin ConnectionOptions connection) {

@@ -6,13 +6,24 @@ import picocli.CommandLine.Option;
 
 /** The options that select an {@link ExecutionPlan}. They affect the speed of a build, never its tree. */
 final class PlanOptions {
-    @Option(names = "--placement-plan", paramLabel = "PLAN", description = "contiguous (default) or scattered.")
+    @Option(
+            names = "--placement-plan",
+            paramLabel = "PLAN",
+            description = "In a first build, each worker gets one region of the tree (contiguous, the default) or eight"
+                    + " (scattered).")
     ExecutionPlan.@Nullable Placement placement;
 
-    @Option(names = "--row-files", paramLabel = "PLAN", description = "on_builder (default) or none.")
+    @Option(
+            names = "--row-files",
+            paramLabel = "PLAN",
+            description =
+                    "The builder of a shard keeps its rows (on_builder, the default), or searches read the input (none).")
     ExecutionPlan.@Nullable RowFiles rowFiles;
 
-    @Option(names = "--codebooks", paramLabel = "PLAN", description = "keep (default) or train.")
+    @Option(
+            names = "--codebooks",
+            paramLabel = "PLAN",
+            description = "Reuse those of the previous version while they fit (keep, the default), or not (train).")
     ExecutionPlan.@Nullable Codebooks codebooks;
 
     ExecutionPlan toPlan() {

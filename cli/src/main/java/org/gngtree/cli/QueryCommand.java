@@ -168,7 +168,12 @@ abstract sealed class QueryCommand implements Callable<Integer> {
 
     private record Batch(List<QueryFile.Line> lines, List<QueryRequest> requests) {}
 
-    @Command(name = "query", description = "Answer queries from the index, one JSON answer per line.")
+    @Command(
+            name = "query",
+            description = "Answer queries from the index, one JSON answer per line.",
+            footer = "Answers keep the order of the file. Consecutive kNN queries that differ only in their vector form"
+                    + " batches. Without --version, answers can name different versions if a build commits meanwhile. If"
+                    + " the cluster refuses a query, the output ends with the answers before it.")
     static final class Search extends QueryCommand {
         Search(Console console) {
             super(console);

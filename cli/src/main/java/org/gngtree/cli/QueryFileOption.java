@@ -21,7 +21,14 @@ final class QueryFileOption {
             names = "--file",
             required = true,
             paramLabel = "QUERIES",
-            description = "One JSON query per line (- reads standard input) or, with --k, a vector file.")
+            description = {
+                "One JSON query of the HTTP API per line (- reads standard input) or, with --k, a vector file."
+                        + " UTF-8, UTF-16 and blank lines are accepted. The whole file is parsed before the first query runs."
+                        + " Examples:",
+                "{\"type\": \"knn\", \"vector\": [0.1, 0.2], \"k\": 10}",
+                "{\"type\": \"radius\", \"vector\": [0.1, 0.2], \"radius\": 0.5}",
+                "{\"type\": \"box\", \"lower\": [0, 0], \"upper\": [1, 1]}"
+            })
     Path file;
 
     @Option(

@@ -9,12 +9,13 @@ import picocli.CommandLine.Option;
 final class S3Options {
     private static final String ACCESS_KEY_VARIABLE = "GNGTREE_S3_ACCESS_KEY_ID";
     private static final String SECRET_KEY_VARIABLE = "GNGTREE_S3_SECRET_ACCESS_KEY";
+    private static final String SESSION_TOKEN_VARIABLE = "GNGTREE_S3_SESSION_TOKEN";
 
     @Option(
             names = "--s3-endpoint",
             paramLabel = "URL",
             description = "The server of s3:// locations. The credentials come from " + ACCESS_KEY_VARIABLE + " and "
-                    + SECRET_KEY_VARIABLE + ".")
+                    + SECRET_KEY_VARIABLE + ", and optionally " + SESSION_TOKEN_VARIABLE + ".")
     @Nullable
     URI s3Endpoint;
 
@@ -41,6 +42,6 @@ final class S3Options {
                 s3Region,
                 accessKeyId,
                 secretAccessKey,
-                ConnectionOptions.readVariable("GNGTREE_S3_SESSION_TOKEN").orElse(null));
+                ConnectionOptions.readVariable(SESSION_TOKEN_VARIABLE).orElse(null));
     }
 }

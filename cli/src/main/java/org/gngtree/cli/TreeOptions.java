@@ -5,7 +5,7 @@ import picocli.CommandLine.Option;
 
 /** The options on which the tree depends. */
 final class TreeOptions {
-    @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--seed", paramLabel = "S", description = "Selects the tree. Default: ${DEFAULT-VALUE}.")
     long seed = BuildRequest.DEFAULT_SEED;
 
     @Option(

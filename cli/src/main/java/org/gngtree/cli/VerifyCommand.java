@@ -12,7 +12,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "verify", description = "Reread a version and its input, and check the tree's invariants.")
+@Command(
+        name = "verify",
+        description = "Reread a version and its input, and check the tree's invariants.",
+        footer = "Without --version, it also checksums later imports. An invalid version prints its report and exits"
+                + " with status 1.")
 @SuppressWarnings("NullAway.Init") // Picocli sets parameters and mixins.
 final class VerifyCommand implements Callable<Integer> {
     private final Console console;

@@ -22,10 +22,7 @@ final class OpenApiDocument {
         document.put("openapi", "3.1.0")
                 .putObject("info")
                 .put("title", "gngtree")
-                .put("version", "1")
-                .put(
-                        "description",
-                        "Every node serves all operations. A cluster without tokens ignores the security requirements.");
+                .put("version", "1");
         document.putObject("paths");
         ObjectNode components = document.putObject("components");
         components
@@ -41,6 +38,7 @@ final class OpenApiDocument {
         var builder = new OpenApiDocument();
         RouteInspector.describeRoutes().forEach(builder::addApiOperation);
         textRoutes.forEach(builder::addTextOperation);
+        OpenApiDescriptions.addDescriptions(builder.document);
         return ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(builder.document);
     }
 
