@@ -14,7 +14,7 @@ processor time with six workers and with four. That is why no local run had show
 |---|---|
 | Probe | A busy worker has three times the limits: 3 s for the round trip, 1.5 s for the disk. Recovery keeps its limits |
 | Progress check | A busy worker confirms any search of its last 4 s. Before, 250 ms without a step, which a demoted thread easily exceeds, started a hedge and made other queries avoid the worker |
-| Refusal for a backlog | A call with 32 or more probes is not repeated on another replica. The client retries it |
+| Refusal for a backlog | A call with 32 or more probes was not repeated on another replica. That weakened a promise, and is [undone](prints-at-scale.md#refusals) |
 
 | Rejected | Reason |
 |---|---|

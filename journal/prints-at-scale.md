@@ -66,6 +66,24 @@ expensive searches, instead of one each.
 They now queue outside, and only the first waits in the pool. Beside 16 prints, latents took 0.5 to 2.1 s instead of 0.03. **Seven of 17 were still refused,** as far as
 recorded by the receiving node, which got all 192 batches and admits latents under the same limit.
 
+## Refusals
+
+The queue above, and the end of failover for calls with 32 or more probes, weakened the promise that a worker refuses searches at a backlog of 4 s and that other replicas are tried first. Both are undone.
+`BatchQueue` estimates the backlog of the shared scan from its recent rate. The wait of the oldest call alone lags: it admits any burst, and then lets it time out.
+
+Measured once each on three pinned one-core workers with AVX2 and 3M `manifold` rows, where a print takes 2.2 s, and 60 at once therefore outlast the clients' retry timeout of 60 s:
+
+| Change | Gain by itself |
+|---|---|
+| Refusals alone | **50 of 60 prints failed** after 60 to 76 s. All had advanced equally, and lost their answers with one refused batch |
+| A refused batch's retry timeout restarts when another batch of its client is answered | None failed; the last ended after 102 s, with busy cores throughout |
+| Large batches have their own limit on the receiving node, and leave a quarter of a worker's pool | None of 37 latents beside 60 prints was refused. They took 0.18 s at the median, 1.4 s at most and 0.07 s idle |
+| The seeds are refused too, and a refused step cancels its other calls | Not timed. A refused batch would otherwise cost a fifth of its search, or all of it on the workers that accept it |
+| Clients no longer skip an endpoint for a minute after `overloaded` | Not timed. Once all were skipped, every query went to one |
+| A candidates request repeats its refused batches, unless all the first ones are refused | Not timed |
+
+Permits from one node for all large batches would serve prints in order. They were not built: every print would depend on that node, and bursts would wait.
+
 ## Failures and wrong guesses
 
 | Tried | Outcome |

@@ -10,6 +10,8 @@ from unittest.mock import Mock
 import pytest
 
 import gngtree
+from gngtree import _failover
+from gngtree._request import Request
 
 
 @contextmanager
@@ -93,3 +95,27 @@ def test_queries_go_to_the_healthy_endpoints_in_turn(cluster, dataset, monkeypat
     counts = Counter(call.args[0] for call in spy.call_args_list)
     assert counts[endpoints[2]] == 1
     assert 13 <= counts[endpoints[1]] <= 15
+
+
+@pytest.mark.parametrize(("answers_others", "expected_seconds"), [(False, 60), (True, 300)])
+def test_answered_batches_extend_the_retries_of_a_refused_one(monkeypatch, answers_others, expected_seconds):
+    clock = Mock(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(_failover, "time", clock)
+    refused, answered = (Request("POST", f"/datasets/{name}/query-batch") for name in ("refused", "answered"))
+
+    def send_request(_endpoint, request, _timeout):
+        if request is refused:
+            raise gngtree.UnavailableError("overloaded", "refused")
+        return {}
+
+    def advance_time(seconds):
+        clock.monotonic.return_value += seconds
+        if answers_others:
+            caller.execute_request(answered)
+
+    clock.sleep = advance_time
+    caller = _failover.FailoverCaller(["http://127.0.0.1:1"], Mock(send_request=send_request), 2, 60)
+
+    with pytest.raises(gngtree.UnavailableError, match="refused"):
+        caller.execute_request(refused)
+    assert clock.monotonic() == pytest.approx(expected_seconds)

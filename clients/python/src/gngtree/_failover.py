@@ -24,6 +24,8 @@ _MAX_REPORTED_ENDPOINT_COUNT = 5
 
 # A request tries this many endpoints even after its deadline, so that two faulty ones cannot hide a healthy cluster.
 _MIN_ENDPOINT_COUNT = 3
+# The answers to other batches extend the retries of a refused batch to at most this many retry timeouts.
+_MAX_BATCH_TIMEOUT_COUNT = 5
 
 
 class FailoverCaller:
@@ -40,6 +42,7 @@ class FailoverCaller:
         self._failover_timeout = failover_timeout
         self._retry_timeout = retry_timeout
         self._current_index = 0
+        self._batch_answer_time = -float("inf")
         self._rotation = EndpointRotation(len(self._endpoints))
         # Until a node has accepted a connection, refusals by all endpoints mean wrong settings rather than a restart.
         self._cluster_reached = False
@@ -52,7 +55,7 @@ class FailoverCaller:
             first_index = self._rotation.select_endpoint(first_index)
         reported_error: UnavailableError | None = None
         failure_messages: dict[int, str] = {}
-        deadline = 0.0
+        first_failure_time = 0.0
         round_index = 0
         backoff_count = 0
         has_unanswered_attempt = False
@@ -65,17 +68,21 @@ class FailoverCaller:
                     reply = self._sender.send_request(self._endpoints[index], request, failover_timeout)
                 except UnavailableError as error:
                     failure_messages[index] = error.detail
-                    self._rotation.record_failure(index)
+                    is_overloaded = error.code == "overloaded"
+                    # An overload usually concerns the whole cluster; skipping endpoints would send all queries to one.
+                    if not is_overloaded:
+                        self._rotation.record_failure(index)
                     if not isinstance(error, ConnectionFailedError):
                         self._cluster_reached = True
-                        has_unanswered_attempt |= error.code != "overloaded"
+                        has_unanswered_attempt |= not is_overloaded
                     if self._current_index == index:
                         self._current_index = (index + 1) % endpoint_count
                     untrusted_count += isinstance(error, UntrustedCertificateError)
                     if round_index == 0 and untrusted_count == endpoint_count:
                         raise ApiError("unauthenticated", error.detail) from error.__cause__
                     if reported_error is None:
-                        deadline = time.monotonic() + self._retry_timeout
+                        first_failure_time = time.monotonic()
+                    deadline = self._compute_deadline(first_failure_time, is_overloaded and request.is_query_batch)
                     if len(failure_messages) >= min(endpoint_count, _MIN_ENDPOINT_COUNT):
                         deadline = min(deadline, request.deadline)
                     # A node's own explanation takes precedence over another node's missing reply.
@@ -89,7 +96,6 @@ class FailoverCaller:
                             raise NoReplyError("unavailable", summary) from cause
                         raise reported_error from cause
                     # Immediate retries would multiply the load on an overloaded cluster by the number of endpoints.
-                    is_overloaded = error.code == "overloaded"
                     if step == endpoint_count - 1 or is_overloaded:
                         max_doublings = _MAX_OVERLOAD_BACKOFF_DOUBLINGS if is_overloaded else _MAX_BACKOFF_DOUBLINGS
                         backoff_seconds = _INITIAL_BACKOFF_SECONDS * 2 ** min(backoff_count, max_doublings)
@@ -104,8 +110,15 @@ class FailoverCaller:
                     raise
                 else:
                     self._cluster_reached = True
+                    if request.is_query_batch:
+                        self._batch_answer_time = time.monotonic()
                     return reply
             round_index += 1
+
+    def _compute_deadline(self, first_failure_time: float, is_refused_batch: bool) -> float:
+        """A refused batch's timeout restarts when another is answered, so a print that advances keeps its answers."""
+        extension = max(0, self._batch_answer_time - first_failure_time) if is_refused_batch else 0
+        return first_failure_time + min(self._retry_timeout + extension, _MAX_BATCH_TIMEOUT_COUNT * self._retry_timeout)
 
 
 def _summarize_failures(messages: list[str], endpoint_count: int) -> str:

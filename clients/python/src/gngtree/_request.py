@@ -25,6 +25,10 @@ class Request:
     is_long_running: bool = False
     """The duration grows with the dataset, so only the liveness probes limit an attempt."""
 
+    @property
+    def is_query_batch(self) -> bool:
+        return self.path.endswith("/query-batch")
+
 
 def encode_json(fields: JsonObject) -> bytes:
     """Returns a request body without the fields whose value is None. NumPy integers count as integers."""

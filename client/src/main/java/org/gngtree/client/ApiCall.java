@@ -28,6 +28,8 @@ record ApiCall(
         @Nullable String requestId,
         boolean longRunning) {
 
+    static final String QUERY_BATCH_SUFFIX = "/query-batch";
+
     /** The keys that reach a node unchanged. The HTTP client replaces other characters, so different keys would collide. */
     private static final Pattern KEY_PATTERN = Pattern.compile("(?! )\\p{Print}+(?<! )");
 
@@ -114,6 +116,10 @@ record ApiCall(
         }
         String newId = UUID.randomUUID().toString();
         return new ApiCall(method, path, body, key == null ? newId : key, newId, longRunning);
+    }
+
+    boolean isQueryBatch() {
+        return path.endsWith(QUERY_BATCH_SUFFIX);
     }
 
     ApiCall markLongRunning() {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param requestTimeout the limit for one attempt. That of a load, digest, generation,
  *     verification or scan counts from when the node last confirmed that it is serving the call.
  * @param failoverTimeout how long a node may answer neither a request nor a liveness probe before the next is tried
- * @param retryTimeout how long after its first failure a call is still retried; zero turns retries off
+ * @param retryTimeout how long after its first failure a call is still retried; zero turns retries off. For a refused
+ *     batch it restarts when another batch is answered, up to five times its length
  */
 public record ClientOptions(
         List<URI> endpoints,

@@ -35,9 +35,13 @@ final class FailoverCaller {
 
     private static final int MAX_REPORTED_ENDPOINT_COUNT = 5;
 
+    /** The answers to other batches extend the retries of a refused batch to at most this many retry timeouts. */
+    private static final int MAX_BATCH_TIMEOUT_COUNT = 5;
+
     private final ClientOptions options;
     private final HttpSender sender;
     private final AtomicInteger currentEndpointIndex;
+    private volatile long batchAnswerNanoTime = System.nanoTime();
 
     /** Until a node has accepted a connection, refusals by all endpoints mean wrong settings rather than a restart. */
     private final AtomicBoolean clusterReached;
@@ -105,7 +109,7 @@ final class FailoverCaller {
     private HttpResponse<byte[]> retryCall(ApiCall call, int firstIndex) throws InterruptedException {
         int endpointCount = options.endpoints().size();
         int endpointIndex = firstIndex;
-        long deadlineNanos = 0;
+        long firstFailureNanoTime = 0;
         ApiException reportedFailure = null;
         Map<Integer, String> failureMessages = new LinkedHashMap<>();
         int backoffCount = 0;
@@ -117,6 +121,9 @@ final class FailoverCaller {
                 HttpResponse<byte[]> response = attemptCall(options.endpoints().get(endpointIndex), call, round);
                 if (attemptCount > 1) {
                     currentEndpointIndex.set(endpointIndex);
+                }
+                if (call.isQueryBatch()) {
+                    batchAnswerNanoTime = System.nanoTime();
                 }
                 return response;
             } catch (ApiException failure) {
@@ -138,19 +145,21 @@ final class FailoverCaller {
                 failureMessages.put(endpointIndex, failure.getMessage());
                 overloaded = failure.getCode() == ErrorCode.OVERLOADED;
                 if (reportedFailure == null) {
-                    deadlineNanos = System.nanoTime() + options.retryTimeout().toNanos();
+                    firstFailureNanoTime = System.nanoTime();
                 }
                 // A node's own explanation says more than another node's silence.
                 if (reportedFailure == null || failure.getCause() == null || reportedFailure.getCause() != null) {
                     reportedFailure = failure;
                 }
             }
-            if (rotation != null) {
+            // An overload usually concerns the whole cluster, and skipping its endpoints would send all queries to one.
+            if (rotation != null && !overloaded) {
                 rotation.recordFailure(endpointIndex);
             }
             int nextIndex = (endpointIndex + 1) % endpointCount;
             currentEndpointIndex.compareAndSet(endpointIndex, nextIndex);
             endpointIndex = nextIndex;
+            long deadlineNanos = computeDeadline(firstFailureNanoTime, overloaded && call.isQueryBatch());
             boolean roundComplete = attemptCount % endpointCount == 0;
             if (System.nanoTime() - deadlineNanos >= 0 || (roundComplete && !clusterReached.get())) {
                 boolean nodeReplied = reportedFailure.getCause() == null;
@@ -172,6 +181,15 @@ final class FailoverCaller {
                         remainingMillis, ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis)));
             }
         }
+    }
+
+    /** The timeout of a refused batch restarts whenever another is answered, so that a print that advances does not lose its answers. */
+    private long computeDeadline(long firstFailureNanoTime, boolean isRefusedBatch) {
+        long timeoutNanos = options.retryTimeout().toNanos();
+        long extensionNanos = isRefusedBatch ? Math.max(0, batchAnswerNanoTime - firstFailureNanoTime) : 0;
+        return firstFailureNanoTime
+                + timeoutNanos
+                + Math.min(extensionNanos, (long) ((MAX_BATCH_TIMEOUT_COUNT - 1.0) * timeoutNanos));
     }
 
     /** {@code messages} has the last failure of each endpoint that was tried. */

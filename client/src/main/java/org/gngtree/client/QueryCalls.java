@@ -24,7 +24,7 @@ public sealed interface QueryCalls extends QueryApi permits GngTreeClient {
     default List<Answer> runQueryBatch(String dataset, QueryBatchRequest request) {
         return getConnection()
                 .getDatasetCaller()
-                .fetchAnswers(dataset, ApiCall.createForDataset("POST", dataset, "/query-batch"), request);
+                .fetchAnswers(dataset, ApiCall.createForDataset("POST", dataset, ApiCall.QUERY_BATCH_SUFFIX), request);
     }
 
     /** Answers the kNN query {@code template} for each of any number of {@code vectors}, in concurrent batches. They share one version, unless they include unindexed rows. */

@@ -22,6 +22,7 @@ import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.client.FakeNode.Reply;
 import org.junit.jupiter.api.AutoClose;
@@ -138,6 +139,24 @@ class GngTreeClientTest {
 
         assertThat(catchFailure(client)).hasMessage("too many queries");
         assertThat(attemptCount).hasValueLessThanOrEqualTo(5);
+    }
+
+    /** The first seven pauses take at least 3.1 s, which exceeds the retry timeout. */
+    @Test
+    void answeredBatchesExtendTheRetriesOfARefusedOne() throws IOException {
+        QueryBatchRequest batch = QueryBatchRequest.create(List.of(QueryRequest.createKnn(new float[1], 1)));
+        AtomicInteger attemptCount = new AtomicInteger();
+        CompletableFuture<GngTreeClient> client = new CompletableFuture<>();
+        cluster.addNode(request -> {
+            if (request.line().contains("/refused/") && attemptCount.incrementAndGet() <= 8) {
+                client.join().runQueryBatch("answered", batch);
+                return Reply.createError(ErrorCode.OVERLOADED, "too many queries");
+            }
+            return new Reply(200, "{\"answers\": [{\"version\": 1}]}");
+        });
+        client.complete(cluster.createClient(options -> options.withRetryTimeout(Duration.ofSeconds(3))));
+
+        assertThat(client.join().runQueryBatch("refused", batch)).hasSize(1);
     }
 
     @Test

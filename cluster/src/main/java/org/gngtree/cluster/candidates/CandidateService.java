@@ -91,7 +91,7 @@ public final class CandidateService implements CandidatesApi {
         }
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
             Voting voting = startVoting(snapshot, query, deadline, memory);
-            countBatch(voting, 0, voting.query.queries());
+            countBatch(voting, 0, voting.query.queries(), new BatchRetries(node.scheduler(), deadline, 1));
             if (memory.getReservedBytes() > MAX_DELEGATED_BYTES) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the votes exceed " + MAX_DELEGATED_BYTES + " bytes");
             }
@@ -129,8 +129,9 @@ public final class CandidateService implements CandidatesApi {
         int maxBatchSize = Math.min(QueryBatchRequest.MAX_QUERY_COUNT, QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k);
         int batchCount =
                 Math.max(Math.ceilDiv(all.size(), maxBatchSize), Math.min(concurrency, all.size() / MIN_BATCH_SIZE));
+        BatchRetries retries = new BatchRetries(node.scheduler(), voting.deadline, Math.min(batchCount, concurrency));
         if (batchCount == 1) {
-            countBatch(voting, 0, all);
+            countBatch(voting, 0, all, retries);
             return;
         }
         long firstDelegate = node.scheduler().getRandomLong() >>> 1;
@@ -141,8 +142,10 @@ public final class CandidateService implements CandidatesApi {
                 String delegate = delegates.isEmpty()
                         ? node.getName()
                         : delegates.get(Math.floorMod(firstDelegate + batch, delegates.size()));
-                if (!tryDelegate(voting, delegate, dataset, request, start, end)) {
-                    countBatch(voting, start, all.subList(start, end));
+                if (tryDelegate(voting, delegate, dataset, request, start, end)) {
+                    retries.recordSuccess();
+                } else {
+                    countBatch(voting, start, all.subList(start, end), retries);
                 }
             });
             return true;
@@ -174,9 +177,13 @@ public final class CandidateService implements CandidatesApi {
         return reply.isPresent();
     }
 
-    private void countBatch(Voting voting, int firstVectorIndex, List<Query> batch) {
+    private void countBatch(Voting voting, int firstVectorIndex, List<Query> batch, BatchRetries retries) {
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS)) {
-            List<Hits> hits = voting.search.findNeighbours(batch, voting.query.bound(), memory);
+            List<Hits> hits = retries.runWithRetries(() -> {
+                // Releases what a refused attempt has counted.
+                memory.retainBytes(0, 0);
+                return voting.search.findNeighbours(batch, voting.query.bound(), memory);
+            });
             AnswerColumns fetched = columns.fetchColumns(
                     voting.search.getSnapshot(), voting.columns.attributes(), hits, voting.deadline, memory);
             for (int index = 0; index < hits.size(); index++) {

@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
-import org.gngtree.cluster.runtime.ReservationQueue;
 
 /**
  * Admits the searches and label reads that other nodes request, by their estimated memory. Each caller bounds only its own
@@ -19,12 +18,10 @@ public final class ReplyAdmission {
 
     private final MemoryBudget budget;
     private final Rpc rpc;
-    private final ReservationQueue largeBatches;
 
     public ReplyAdmission(MemoryBudget budget, Rpc rpc) {
         this.budget = budget;
         this.rpc = rpc;
-        largeBatches = new ReservationQueue(budget, MemoryPool.BATCH_SEARCHES);
     }
 
     /**
@@ -54,31 +51,23 @@ public final class ReplyAdmission {
     /** Starts {@code producer} once its memory is reserved and the send queues have room for its reply. */
     public <R> CompletableFuture<R> startReply(
             RpcMethod.Purpose purpose, Cost cost, Supplier<CompletableFuture<R>> producer) {
-        return produceReply(
-                purpose,
-                budget.startReservation(selectPool(purpose, cost), cost.peakBytes, getMaxWait(purpose)),
-                cost,
-                producer);
+        return startReply(purpose, selectPool(purpose, cost), cost, producer);
     }
 
-    /** Like {@link #startReply}, for a part of a large batch. Those queue outside the pools, where they would displace other searches. */
-    public <R> CompletableFuture<R> startBatchReply(
-            Duration timeout, Cost cost, Supplier<CompletableFuture<R>> producer) {
-        return produceReply(
-                RpcMethod.Purpose.QUERY, largeBatches.startReservation(cost.peakBytes, timeout), cost, producer);
+    /** Like {@link #startReply}, for a part of a large batch, which never takes the memory of small searches. */
+    public <R> CompletableFuture<R> startBatchReply(Cost cost, Supplier<CompletableFuture<R>> producer) {
+        return startReply(RpcMethod.Purpose.QUERY, MemoryPool.BATCH_SEARCHES, cost, producer);
     }
 
-    private <R> CompletableFuture<R> produceReply(
-            RpcMethod.Purpose purpose,
-            CompletableFuture<MemoryBudget.Reservation> grant,
-            Cost cost,
-            Supplier<CompletableFuture<R>> producer) {
-        return grant.thenCompose(reservation -> startWithReservation(
-                reservation,
-                cost.replyBytes > MAX_SMALL_MESSAGE_BYTES
-                        ? rpc.watchSendQueues(purpose.trafficClass)
-                        : CompletableFuture.completedFuture(null),
-                producer));
+    private <R> CompletableFuture<R> startReply(
+            RpcMethod.Purpose purpose, MemoryPool pool, Cost cost, Supplier<CompletableFuture<R>> producer) {
+        return budget.startReservation(pool, cost.peakBytes, getMaxWait(purpose))
+                .thenCompose(reservation -> startWithReservation(
+                        reservation,
+                        cost.replyBytes > MAX_SMALL_MESSAGE_BYTES
+                                ? rpc.watchSendQueues(purpose.trafficClass)
+                                : CompletableFuture.completedFuture(null),
+                        producer));
     }
 
     private MemoryPool selectPool(RpcMethod.Purpose purpose, Cost cost) {

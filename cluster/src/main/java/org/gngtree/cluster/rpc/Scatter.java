@@ -53,7 +53,7 @@ public final class Scatter<I, R> {
     private @Nullable CompletableFuture<?> abortSignal;
     private @Nullable Function<I, String> itemDescriber;
     private boolean hedgesSubstitutesEarly = true;
-    private boolean substitutesRefusals = true;
+
     private @Nullable ProgressCheck progressCheck;
     private HedgeFilter<I> hedgeFilter = (_, _, _) -> true;
     private Function<String, @Nullable Long> lastDeliveryNanoTimes = _ -> null;
@@ -94,12 +94,6 @@ public final class Scatter<I, R> {
      */
     public Scatter<I, R> limitSubstitutes(BooleanSupplier budget) {
         substituteBudget = budget;
-        return this;
-    }
-
-    /** With {@code false}, the first refusal fails the scatter. Returns this scatter. */
-    public Scatter<I, R> substituteRefusals(boolean isEnabled) {
-        substitutesRefusals = isEnabled;
         return this;
     }
 
@@ -391,8 +385,7 @@ public final class Scatter<I, R> {
         /** Records a refusal by {@code node}, and returns whether the call may be substituted. */
         private boolean tryAdmitRefusal(String node) {
             refusingNodes.add(node);
-            return substitutesRefusals
-                    && (refusingNodes.size() <= MAX_FAULTY_NODE_COUNT || substituteBudget.getAsBoolean());
+            return refusingNodes.size() <= MAX_FAULTY_NODE_COUNT || substituteBudget.getAsBoolean();
         }
 
         /** Retries both halves on the same node, since its error may concern a single item, such as a corrupt file. Discards other substitutes. */

@@ -32,7 +32,7 @@ public record RequestContext(
         }
     }
 
-    static ApiException createDisconnectError() {
+    public static ApiException createDisconnectError() {
         return new ApiException(ErrorCode.UNAVAILABLE, "the client has closed the connection");
     }
 }

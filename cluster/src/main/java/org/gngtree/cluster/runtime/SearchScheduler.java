@@ -61,7 +61,13 @@ public final class SearchScheduler {
         return new Job(maxBacklog, isLikelyExpensive);
     }
 
-    /** Returns an expensive job for the work that admitted jobs share. It is never refused. */
+    public static ApiException createBacklogError(Duration maxBacklog) {
+        return new ApiException(
+                ErrorCode.OVERLOADED,
+                "a worker has a backlog of over " + maxBacklog.toSeconds() + " s of searches; retry later");
+    }
+
+    /** Returns an expensive job for the work that admitted jobs share. Its owner limits their backlog. */
     public Job createSharedJob() {
         Job job = new Job(Duration.ZERO, /* isAdmittedAsExpensive= */ true);
         job.markExpensive();
@@ -222,9 +228,7 @@ public final class SearchScheduler {
             long waitNanos = next == null ? 0 : scheduler.getNanoTime() - next.queuedNanoTime;
             long remainingNanos = waitingRuns.size() < 2 * threadCount ? 0 : waitingThreadNanos / threadCount;
             if (Math.max(waitNanos, remainingNanos) > maxBacklog.toNanos()) {
-                throw new ApiException(
-                        ErrorCode.OVERLOADED,
-                        "a worker has a backlog of over " + maxBacklog.toSeconds() + " s of searches; retry later");
+                throw createBacklogError(maxBacklog);
             }
         }
 

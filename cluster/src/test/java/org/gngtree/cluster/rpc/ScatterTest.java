@@ -142,8 +142,6 @@ class ScatterTest {
         assertThat(scatter.collectReplies(List.of(7))).containsExactly(7);
         assertThat(scatter.collectReplies(List.of(7, 8))).containsExactlyInAnyOrder(7, 8);
         assertThatThrownBy(() -> scatter.collectReplies(List.of(7, 8, 9))).hasMessage("refused");
-        assertThatThrownBy(() -> scatter.substituteRefusals(false).collectReplies(List.of(7)))
-                .hasMessage("refused");
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -52,7 +53,12 @@ final class QueryAdmission {
 
     private final Scheduler scheduler;
     private final IntSupplier nodeCounter;
+    private final int maxRunningCount;
     private final int maxRequestCount;
+
+    /** The requests that run or wait here and in the siblings. */
+    private final AtomicInteger requestCount;
+
     private final Deque<Waiter> waiters = new ArrayDeque<>();
 
     /** When the searches of the last {@link #TARGET_LATENCY} succeeded, in ascending order. */
@@ -77,10 +83,26 @@ final class QueryAdmission {
 
     /** Creates an admission in which no request waits once {@code maxRequestCount} run or wait. */
     QueryAdmission(Scheduler scheduler, IntSupplier nodeCounter, int maxRequestCount) {
+        this(scheduler, nodeCounter, maxRequestCount, Integer.MAX_VALUE, new AtomicInteger());
+    }
+
+    private QueryAdmission(
+            Scheduler scheduler,
+            IntSupplier nodeCounter,
+            int maxRequestCount,
+            int maxRunningCount,
+            AtomicInteger requestCount) {
+        this.maxRunningCount = maxRunningCount;
+        this.requestCount = requestCount;
         this.nodeCounter = nodeCounter;
         this.scheduler = scheduler;
         this.maxRequestCount = maxRequestCount;
         newestFirstEndNanoTime = scheduler.getNanoTime();
+    }
+
+    /** Returns an admission with its own adaptive limit, which shares {@code maxRequestCount} with this one. Even in a burst, at most {@code runningLimit} run in it. */
+    QueryAdmission createSibling(int runningLimit) {
+        return new QueryAdmission(scheduler, nodeCounter, maxRequestCount, runningLimit, requestCount);
     }
 
     /**
@@ -128,7 +150,11 @@ final class QueryAdmission {
             cancellationCount = 0;
         }
         long backlogNanos = nanoTime - backlogStartNanoTime;
+        if (runningCount >= maxRunningCount) {
+            throw recordRefusal();
+        }
         if (backlogNanos <= MAX_BACKLOG_DURATION.toNanos() || isWithinLimit(limit, isKnn)) {
+            requestCount.incrementAndGet();
             countStart(isKnn);
             return null;
         }
@@ -136,11 +162,12 @@ final class QueryAdmission {
         if (backlogNanos > MAX_QUEUEING_DURATION.toNanos()
                 || cancellationCount >= computeMinLimit()
                 || expectedWaitNanos > maxWait.toNanos()
-                || runningCount + waiters.size() >= maxRequestCount) {
+                || requestCount.get() >= maxRequestCount) {
             throw recordRefusal();
         }
         Waiter waiter = new Waiter(isKnn, new CompletableFuture<>());
         waiters.addLast(waiter);
+        requestCount.incrementAndGet();
         return waiter;
     }
 
@@ -152,6 +179,7 @@ final class QueryAdmission {
     /** Does nothing if {@code waiter} has been admitted. */
     private synchronized void refuseIfQueued(Waiter waiter) {
         if (waiters.remove(waiter)) {
+            requestCount.decrementAndGet();
             throw recordRefusal();
         }
     }
@@ -159,6 +187,7 @@ final class QueryAdmission {
     /** Returns the waiters that are admitted instead, which the caller wakes outside the monitor. */
     private synchronized List<Waiter> finishRequest(boolean isKnn, boolean hasSucceeded) {
         runningCount--;
+        requestCount.decrementAndGet();
         runningKnnCount -= isKnn ? 1 : 0;
         if (hasSucceeded) {
             completionNanoTimes.addLast(scheduler.getNanoTime());

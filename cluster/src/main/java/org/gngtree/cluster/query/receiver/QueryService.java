@@ -35,6 +35,7 @@ import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.query.FilterParser;
 import org.gngtree.cluster.query.HitAccumulator;
 import org.gngtree.cluster.query.QueryParser;
+import org.gngtree.cluster.query.SearchRequest;
 import org.gngtree.cluster.query.input.InputScan;
 import org.gngtree.cluster.query.input.RowFetcher;
 import org.gngtree.cluster.rows.InputRows;
@@ -65,6 +66,9 @@ public final class QueryService {
 
     private static final int MAX_QUEUEING_BATCH_COUNT = 32;
 
+    /** Ten prints. They leave half of the HTTP server's concurrent queries to others, even in a burst. */
+    private static final int MAX_LARGE_BATCH_COUNT = 128;
+
     private final NodeContext node;
     private final CatalogReader catalogReader;
     private final ManifestCache manifests;
@@ -76,6 +80,9 @@ public final class QueryService {
 
     /** Separate, so that a backlog of batches refuses no single query. */
     private final QueryAdmission batchAdmission;
+
+    /** Separate, so that a backlog of prints refuses no latent. */
+    private final QueryAdmission largeBatchAdmission;
 
     /** The high half distinguishes the nodes. A collision can only delay a hedge, or cause a hedge or a failover. */
     private final AtomicLong nextRequestId;
@@ -99,6 +106,7 @@ public final class QueryService {
         IntSupplier nodeCounter = () -> node.getCatalog().members().size();
         this.admission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_QUERY_COUNT);
         this.batchAdmission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_BATCH_COUNT);
+        this.largeBatchAdmission = batchAdmission.createSibling(MAX_LARGE_BATCH_COUNT);
     }
 
     /** Answers from the index. */
@@ -239,7 +247,14 @@ public final class QueryService {
                 snapshot.findBuild().isPresent() ? openVersion(snapshot, filter, deadline) : null,
                 tail,
                 deadline,
-                queries.size() > 1 ? batchAdmission : admission);
+                selectAdmission(queries.size()));
+    }
+
+    private QueryAdmission selectAdmission(int queryCount) {
+        if (queryCount >= SearchRequest.LARGE_BATCH_QUERY_COUNT) {
+            return largeBatchAdmission;
+        }
+        return queryCount > 1 ? batchAdmission : admission;
     }
 
     private SnapshotSearch.VersionIndex openVersion(Snapshot snapshot, RowFilter filter, Deadline deadline) {

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -50,9 +51,6 @@ final class ShardQueryDispatcher {
 
     private static final int MIN_CONCURRENT_CALL_COUNT = 8;
 
-    /** A refused call with more probes would make a replica without row files read thousands of rows from the chunks of all workers. */
-    private static final int MAX_SUBSTITUTED_QUERY_COUNT = 31;
-
     private final NodeContext node;
     private final SearchRoutes routes;
     private final Catalog catalog;
@@ -64,7 +62,11 @@ final class ShardQueryDispatcher {
     private final RequestMemory memory;
     private final List<Explanation.Step> steps = new ArrayList<>();
 
+    /** Completes when the request is cancelled, or a step of a large batch is refused. The workers then drop its other calls. */
+    private final CompletableFuture<Boolean> abandonment = new CompletableFuture<>();
+
     private int minBatchQueryCount;
+    private boolean isLargeBatch;
     private int callCount;
     private long maxWorkerNanos;
 
@@ -93,6 +95,7 @@ final class ShardQueryDispatcher {
         progressNanoTime = node.scheduler().getNanoTime();
         this.deadline = deadline;
         this.memory = memory;
+        deadline.getCancellation().thenAccept(abandonment::complete);
     }
 
     /** Declares that the shard queries of this relay are a part of a batch of {@code queryCount}. */
@@ -110,6 +113,7 @@ final class ShardQueryDispatcher {
             QueryPlan plan,
             IntFunction<Hits> hitsFunction,
             Consumer<Part> sink) {
+        isLargeBatch = Math.max(minBatchQueryCount, shardQueries.size()) >= SearchRequest.LARGE_BATCH_QUERY_COUNT;
         List<Target> targets = listTargets(shardQueries);
         if (!routes.usesRelays(catalog, plan)) {
             DeferredRowResolver resolver = new DeferredRowResolver(shardQueries, sink);
@@ -204,7 +208,6 @@ final class ShardQueryDispatcher {
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries) {
         return createInteractiveScatter(
                         method, routes.getWorkerLatencies(), shardQueries, this::orderReplicas, items -> items)
-                .substituteRefusals(Math.max(minBatchQueryCount, shardQueries.size()) <= MAX_SUBSTITUTED_QUERY_COUNT)
                 .monitorStragglersWith(node.catalogClient().getSpeeds().createSearchMonitor())
                 .checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
     }
@@ -236,7 +239,7 @@ final class ShardQueryDispatcher {
         CompletableFuture<SearchReply> call = node.peers().startCall(name, method, request);
         // Unlike the call, this future does not retain the reply.
         CompletableFuture<Boolean> callEnd = call.handle((_, _) -> true);
-        deadline.getCancellation().thenRun(() -> {
+        abandonment.thenRun(() -> {
             if (!callEnd.isDone()) {
                 node.peers()
                         .startCall(
@@ -288,6 +291,9 @@ final class ShardQueryDispatcher {
                 sink.accept(reply);
             });
         } catch (ApiException error) {
+            if (error.getCode() == ErrorCode.OVERLOADED && isLargeBatch) {
+                abandonment.complete(true);
+            }
             // A worker that waits for rows fails at the deadline too, and its error can overtake this node's timer.
             deadline.checkNotExpired();
             throw error;

@@ -1,10 +1,8 @@
 package org.gngtree.cluster.query.worker;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import org.gngtree.cluster.edit.DeletionMasks;
@@ -23,6 +21,7 @@ import org.gngtree.cluster.rows.RowServices;
 import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
@@ -52,10 +51,8 @@ public final class SearchService {
     private final WorkerSearch.Services services;
 
     private final BatchScanners scanners;
+    private final BatchQueue batchQueue;
     private final RunningRequests runningRequests = new RunningRequests();
-
-    /** The running large batches divide the threads, because a scan decodes its codes once for all its queries. */
-    private final AtomicInteger largeBatchCount = new AtomicInteger();
 
     public SearchService(
             NodeContext node,
@@ -73,6 +70,11 @@ public final class SearchService {
                 node, shards, rowServices, deletionMasks, new FilterMasks(node, deletionMasks));
         scanners = new BatchScanners(node.searchScheduler(), node.scheduler().getCoreCount());
         admission = new ReplyAdmission(node.memory(), node.rpc());
+        // The rest of the pool lets a small batch start without waiting for the end of a large one.
+        batchQueue = new BatchQueue(
+                node.scheduler(),
+                ReplyAdmission.getMaxBacklog(RpcMethod.Purpose.QUERY),
+                (MIN_CONCURRENT_WAVE_COUNT - 1) * getMaxWaveBytes());
     }
 
     public void registerHandlers() {
@@ -103,26 +105,31 @@ public final class SearchService {
         RpcMethod.Purpose purpose = method.purpose();
         long startNanoTime = node.scheduler().getNanoTime();
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
+        boolean isPartOfLargeBatch =
+                isInteractive && request.batchQueryCount() >= SearchRequest.LARGE_BATCH_QUERY_COUNT;
+        if (isPartOfLargeBatch) {
+            // This refuses the few seeds too, so a refused batch has cost little.
+            batchQueue.checkBacklog();
+        }
         SearchScheduler.Job job = node.searchScheduler()
                 .admitJob(
                         ReplyAdmission.getMaxBacklog(purpose),
                         !isInteractive || request.shardQueries().size() > 1);
-        boolean isLargeBatch = isInteractive
-                && request.batchQueryCount() >= SearchRequest.LARGE_BATCH_QUERY_COUNT
-                && request.shardQueries().size() >= MIN_SHARING_QUERY_COUNT;
+        boolean isLargeBatch = isPartOfLargeBatch && request.shardQueries().size() >= MIN_SHARING_QUERY_COUNT;
         if (isLargeBatch) {
             job.markExpensive();
         }
         int coreCount = node.scheduler().getCoreCount();
+        // The large batches divide the threads, because a scan decodes its codes once for all its queries.
         int maxScanCount =
-                isLargeBatch ? Math.ceilDiv(coreCount, largeBatchCount.get() + 1) : coreCount + EXTRA_SCAN_COUNT;
+                isLargeBatch ? Math.ceilDiv(coreCount, batchQueue.getCallCount() + 1) : coreCount + EXTRA_SCAN_COUNT;
         Optional<ShardRouter> router = manifests.findRouter(request.getBuild());
         SearchWaves waves = SearchWaves.planWaves(
                 request.shardQueries(),
                 new SearchWaves.Limits(
                         isInteractive ? SearchMethods.getHitLimit(request) : Integer.MAX_VALUE,
                         maxScanCount,
-                        node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT,
+                        getMaxWaveBytes(),
                         shards -> router.isPresent() ? router.get().countRows(shards) : Long.MAX_VALUE));
         // The pages and quotas of a large search need its exact hits.
         DeferredRowCollector deferredRows = new DeferredRowCollector(
@@ -135,32 +142,38 @@ public final class SearchService {
                 deferredRows,
                 isLargeBatch ? scanners : null,
                 router.orElse(null));
-        int countedBatches = isLargeBatch ? 1 : 0;
-        largeBatchCount.addAndGet(countedBatches);
+        CompletableFuture<Boolean> turn = new CompletableFuture<>();
         Runnable removeCall = runningRequests.addCall(
-                request.requestId(), node.processorLoad().tolerateBusyDelay(job::isProgressing), job::cancelSteps);
+                request.requestId(), node.processorLoad().tolerateBusyDelay(job::isProgressing), () -> {
+                    job.cancelSteps();
+                    turn.completeExceptionally(RequestContext.createDisconnectError());
+                });
         WorkerSearch search = new WorkerSearch(services, request, options, job);
         return (isLargeBatch
-                        ? startLargeBatch(request, waves.cost(), search, job)
+                        ? startLargeBatch(request, waves.cost(), search, job, turn)
                         : admission.startReply(purpose, waves.cost(), search::startSearch))
-                .whenComplete((_, _) -> {
-                    removeCall.run();
-                    largeBatchCount.addAndGet(-countedBatches);
-                })
+                .whenComplete((_, _) -> removeCall.run())
                 .thenApply(results -> new SearchReply(
                         results,
                         deferredRows.listRows(results),
                         node.scheduler().getNanoTime() - startNanoTime));
     }
 
-    /** Large batches wait for memory in arrival order. Refusing one would send it to a replica that is as busy, and has no row files. */
     private CompletableFuture<List<SearchResult>> startLargeBatch(
-            SearchRequest request, ReplyAdmission.Cost cost, WorkerSearch search, SearchScheduler.Job job) {
-        CompletableFuture<Boolean> start = new CompletableFuture<>();
-        job.expectProgressWhile(scanners::isProgressing, start);
-        return admission.startBatchReply(Duration.ofNanos(request.timeoutNanos()), cost, () -> {
-            start.complete(true);
-            return search.startSearch();
-        });
+            SearchRequest request,
+            ReplyAdmission.Cost cost,
+            WorkerSearch search,
+            SearchScheduler.Job job,
+            CompletableFuture<Boolean> turn) {
+        job.expectProgressWhile(scanners::isProgressing, turn);
+        return batchQueue.startCall(
+                request.shardQueries().size(),
+                cost.peakBytes(),
+                turn,
+                () -> admission.startBatchReply(cost, search::startSearch));
+    }
+
+    private long getMaxWaveBytes() {
+        return node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT;
     }
 }

@@ -56,6 +56,20 @@ class QueryAdmissionTest {
     }
 
     @Test
+    void siblingHasItsOwnLimitsEvenInABurst() {
+        QueryAdmission sibling = admission.createSibling(1);
+        holdRequests(MIN_REQUEST_LIMIT, () -> {
+            scheduler.advanceTime(LONG_BACKLOG);
+            assertThat(isAdmitted()).isFalse();
+            sibling.runKnnSearch(
+                    Duration.ZERO,
+                    deadline,
+                    () -> assertThatThrownBy(() -> sibling.runKnnSearch(Duration.ZERO, deadline, () -> {}))
+                            .hasMessageContaining("this node runs 1,"));
+        });
+    }
+
+    @Test
     void admitsABurstAfterAnIdlePeriod() {
         scheduler.advanceTime(Duration.ofMinutes(1));
         holdRequests(200, () -> {
