@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -229,11 +230,20 @@ class IndexPatchTest {
     @Test
     void onlyTheCodebooksOfARemovedRowAreDropped() {
         runWithVersion(() -> {
-            long rowId = ROW_COUNT / 70 + ROW_COUNT;
-            scripted.importer.uploadCorrelatedRows(1);
-            ImportedFile file = scripted.dataset.getInput().getFiles().getLast();
+            // A codebook is trained on a sample of its rows, which may lack any one of them.
+            Map<Long, ImportedFile> filesByRowId = new TreeMap<>();
+            for (long id = ROW_COUNT / 70 + ROW_COUNT; filesByRowId.size() < 16; id++) {
+                scripted.importer.uploadCorrelatedRows(1);
+                filesByRowId.put(id, scripted.dataset.getInput().getFiles().getLast());
+            }
             scripted.importer.uploadCorrelatedRows(ROW_COUNT / 200);
             buildVersion(ExecutionPlan.Codebooks.TRAIN);
+            long rowId = filesByRowId.keySet().stream()
+                    .filter(candidate -> listStoredCodebooks(cluster).stream()
+                            .anyMatch(codebook -> !codebook.isTrainedOnlyOn(id -> id != candidate)))
+                    .findFirst()
+                    .orElseThrow();
+            ImportedFile file = filesByRowId.get(rowId);
             Map<Boolean, Set<Long>> hashesByExposure = listStoredCodebooks(cluster).stream()
                     .collect(partitioningBy(
                             codebook -> !codebook.isTrainedOnlyOn(id -> id != rowId),
