@@ -68,6 +68,10 @@ final class RelayGroups {
         return relaysByGroup.stream().flatMap(List::stream).distinct().toList();
     }
 
+    boolean isWorker(String name) {
+        return groupIndexes.containsKey(name);
+    }
+
     /** Returns 0 for an unknown worker, since any relay can call any worker. */
     int getGroupIndex(String worker) {
         return groupIndexes.getOrDefault(worker, 0);

@@ -61,11 +61,13 @@ final class SearchRoutes {
         return relayLatencies;
     }
 
-    /** Returns the nodes to which the default plan sends a query's calls. */
+    /** Returns the workers to which the default plan sends a query's calls. */
     List<String> listFirstHops() {
         Catalog catalog = node.getCatalog();
         RelayGroups groups = getRelayGroups(catalog);
-        return usesRelays(catalog, QueryPlan.DEFAULT) ? groups.listRelays() : groups.getWorkers();
+        return usesRelays(catalog, QueryPlan.DEFAULT)
+                ? groups.listRelays().stream().filter(groups::isWorker).toList()
+                : groups.getWorkers();
     }
 
     RelayGroups getRelayGroups(Catalog catalog) {
