@@ -39,6 +39,7 @@ class ValueBroadcastTest implements ClusterListener {
             new ClusterShape(1, WORKER_COUNT, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), SETTINGS));
     private final Map<String, Long> sentBytes = new TreeMap<>();
     private final Map<String, Long> receivedBytes = new TreeMap<>();
+    private long pushedPieceCount;
     private long fetchedBytes;
 
     @BeforeEach
@@ -49,6 +50,7 @@ class ValueBroadcastTest implements ClusterListener {
     @Override
     public void observeMessage(SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
         if (method.equals(PUSH_METHOD) && !reply) {
+            pushedPieceCount++;
             sentBytes.merge(source.getName(), (long) size, Long::sum);
             receivedBytes.merge(target.getName(), (long) size, Long::sum);
         } else if (method.equals("build.value") && reply) {
@@ -73,6 +75,20 @@ class ValueBroadcastTest implements ClusterListener {
 
             assertThat(runBuild().elapsedSeconds()).isLessThan(60);
             assertThat(fetchedBytes - undisturbedBytes).isGreaterThan(2 * undisturbedBytes);
+        });
+    }
+
+    @Test
+    void workersFetchOnlyThePiecesThatTheyHaveMissed() {
+        scripted.runScenario(() -> {
+            runBuild();
+            long undisturbedBytes = fetchedBytes;
+            long pushedBytes = pushedPieceCount * (SETTINGS.transferBytes() / 16);
+            scripted.cluster.getNetwork().delayCalls("worker-3"::equals, PUSH_METHOD, Duration.ofMinutes(5));
+
+            runBuild();
+
+            assertThat(fetchedBytes - 2 * undisturbedBytes).isLessThan(pushedBytes / 3);
         });
     }
 

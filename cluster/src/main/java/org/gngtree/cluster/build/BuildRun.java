@@ -2,13 +2,16 @@ package org.gngtree.cluster.build;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.publish.FinishedShards;
 import org.gngtree.cluster.build.publish.PreviousShards;
+import org.gngtree.cluster.build.publish.PullAdvisor;
 import org.gngtree.cluster.build.publish.ShardResult;
 import org.gngtree.cluster.build.publish.VersionPublisher;
+import org.gngtree.cluster.build.shuffle.OccupancyIndex;
 import org.gngtree.cluster.build.shuffle.RowAssignment;
 import org.gngtree.cluster.build.shuffle.ShardPlanner;
 import org.gngtree.cluster.build.train.UpperTreeGrower;
@@ -70,8 +73,8 @@ final class BuildRun {
                 services.manifests,
                 leadership,
                 job.key().id());
-        this.publisher =
-                new VersionPublisher(node, services.replicator, services.versionLoader, leadership, job.key(), shards);
+        this.publisher = new VersionPublisher(
+                node, services.replicator, services.versionLoader, services.recorder, leadership, job.key(), shards);
     }
 
     void advanceToCommit() {
@@ -89,7 +92,7 @@ final class BuildRun {
         progress.advanceTo(BuildPhase.PARTITION, 0);
         InputPass.Result result = pass.assignRows(tree.getLevels());
         RowAssignment assignment = result.assignment();
-        ShardPlan plan = loadOrSavePlan(tree, assignment);
+        ShardPlan plan = recordStep("Place subtrees", () -> loadOrSavePlan(tree, assignment));
         for (boolean isPublished = false; !isPublished; ) {
             buildMissingShards(result.job(), tree, plan, assignment);
             if (shards.getCount() == plan.getShardCount()) {
@@ -114,6 +117,10 @@ final class BuildRun {
         return ShardLayout.decodePlan(leadership.getCatalog(), buildId, tree);
     }
 
+    private <T> T recordStep(String name, Supplier<T> work) {
+        return services.recorder.recordSpan(job.key().id(), name, work);
+    }
+
     private @Nullable ShardLayout findLayout() {
         return leadership.getCatalog().shardLayouts().get(job.key().id());
     }
@@ -136,8 +143,22 @@ final class BuildRun {
             return;
         }
         reportShardProgress(plan);
-        NodeOrder order = new NodeOrder(tree.getLevels());
         ShardLayout layout = findLayout();
+        List<TaskSpec> specs = missingIndexes.stream()
+                .map(index -> new TaskSpec(
+                        index,
+                        plan.getRowCount(index),
+                        layout == null ? null : layout.builders().get(index),
+                        null))
+                .toList();
+        // Only a rebuild in a large cluster has many sources with few rows of a shard.
+        boolean prefetchesReplies = workspace.getSources(sourcedJob).hasRowFiles()
+                && node.settings()
+                        .isLargeCluster(node.peers().listAvailableWorkers().size());
+        PullAdvisor advisor = new PullAdvisor(
+                plan,
+                new OccupancyIndex(assignment, new NodeOrder(tree.getLevels())),
+                prefetchesReplies ? specs : List.of());
         TaskDispatcher<ShardResult> dispatcher = new TaskDispatcher<>(
                 node,
                 /* allowsStealing= */ true,
@@ -147,20 +168,13 @@ final class BuildRun {
                         tree,
                         plan,
                         index,
-                        assignment.findEmptyPartitions(order, plan.getTreeNodeIds(index)),
+                        advisor.createHints(worker, index),
                         previousShards.findParent(index),
                         null),
                 (index, result) -> {
                     shards.addShard(index, result);
                     reportShardProgress(plan);
                 });
-        List<TaskSpec> specs = missingIndexes.stream()
-                .map(index -> new TaskSpec(
-                        index,
-                        plan.getRowCount(index),
-                        layout == null ? null : layout.builders().get(index),
-                        null))
-                .toList();
         dispatcher.postponeSpeculationWhile(pass::isReplacingRowFiles);
         dispatcher.runSpecs(specs, () -> {
             checkActive();

@@ -1,7 +1,6 @@
 package org.gngtree.cluster.build;
 
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.publish.CodebookStore;
+import org.gngtree.cluster.build.publish.PullHints;
 import org.gngtree.cluster.build.train.UpperTreeGrower;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
@@ -140,7 +140,7 @@ public final class ManifestRebuilder {
                         tree,
                         plan,
                         shardIndex,
-                        new BitSet(),
+                        PullHints.NONE,
                         CodebookStore.findForRepair(leadership.getCatalog(), index.name(), null),
                         index)
                 .summary();

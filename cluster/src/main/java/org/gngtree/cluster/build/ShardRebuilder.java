@@ -1,9 +1,9 @@
 package org.gngtree.cluster.build;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gngtree.cluster.build.publish.CodebookStore;
+import org.gngtree.cluster.build.publish.PullHints;
 import org.gngtree.cluster.build.publish.ShardResult;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.catalog.Blob;
@@ -71,7 +71,7 @@ public final class ShardRebuilder {
                     manifest.getUpperTree(),
                     manifest.getPlan(),
                     shardIndex,
-                    new BitSet(),
+                    PullHints.NONE,
                     CodebookStore.findForRepair(catalog, blob.name(), manifest.getSummary(shardIndex)),
                     isIndex ? blob : null);
             if (!isIndex) {

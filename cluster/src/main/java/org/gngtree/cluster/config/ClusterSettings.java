@@ -83,6 +83,11 @@ public record ClusterSettings(
                 hasColumns ? MAX_LABELLED_ROW_COUNT : Integer.MAX_VALUE);
     }
 
+    /** Returns whether a reduce tree over {@code workerCount} workers has more than two levels. From there on, builds spare the leader and the sources. */
+    public boolean isLargeCluster(int workerCount) {
+        return workerCount > reduceFanOut * reduceFanOut;
+    }
+
     public ClusterSettings withTrainingVariant(TrainingVariant variant) {
         return new ClusterSettings(
                 coordinatorAddresses,

@@ -1,8 +1,6 @@
 package org.gngtree.cluster.dispatch;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +18,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.CallDurations;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.StragglerMonitor;
@@ -70,8 +69,7 @@ public final class TaskDispatcher<R> {
     /** In order of their first attempt. */
     private final Set<Task> runningTasks = new LinkedHashSet<>();
 
-    /** Ascending, because sorting tens of thousands on every tick would occupy a core. */
-    private final List<Long> finishedNanos = new ArrayList<>();
+    private final CallDurations durations = new CallDurations();
 
     private HedgePolicy speculation = SPECULATION;
     private double meanTaskWeight;
@@ -240,9 +238,9 @@ public final class TaskDispatcher<R> {
 
     private void speculateOnStragglers() {
         int siblingCount = Math.min(queues.getWorkers().size(), unfinishedCount);
-        long reportDelayNanos = HedgePolicy.OVERDUE.getDelayNanosOfSorted(finishedNanos, siblingCount);
-        long stallNanos = HedgePolicy.BUILD.getDelayNanosOfSorted(finishedNanos, siblingCount);
-        long tailDelayNanos = speculation.getDelayNanosOfSorted(finishedNanos, siblingCount);
+        long reportDelayNanos = HedgePolicy.OVERDUE.getDelayNanos(durations, siblingCount);
+        long stallNanos = HedgePolicy.BUILD.getDelayNanos(durations, siblingCount);
+        long tailDelayNanos = speculation.getDelayNanos(durations, siblingCount);
         long earlyDelayNanos = tailDelayNanos * EARLY_SPECULATION_FACTOR;
         long duplicateBudget = getDuplicatedTaskLimit()
                 - runningTasks.stream()
@@ -334,9 +332,7 @@ public final class TaskDispatcher<R> {
     private void handleSuccess(WorkerState worker, Task task, R result, long elapsedNanos) {
         worker.runningAttemptCount--;
         if (runningTasks.remove(task)) {
-            long relativeNanos = (long) (elapsedNanos / getRelativeSize(task));
-            int index = Collections.binarySearch(finishedNanos, relativeNanos);
-            finishedNanos.add(index < 0 ? -index - 1 : index, relativeNanos);
+            durations.addNanos((long) (elapsedNanos / getRelativeSize(task)));
             unfinishedCount--;
             String firstWorker = task.triedWorkers.getFirst();
             if (task.runningAttemptCount > 1 && !worker.name.equals(firstWorker)) {

@@ -41,16 +41,17 @@ public final class ClusterInspector {
         int underReplicatedCount = 0;
         int unavailableCount = 0;
         int zoneViolationCount = 0;
-        for (Blob blob : catalog.blobs().values()) {
-            blob.replicas().forEach(worker -> blobCounts.merge(worker, 1, Integer::sum));
-            List<String> confirmed = health.listConfirmedReplicas(blob);
-            boolean isSufficient = placement.isSufficient(confirmed);
-            underReplicatedCount += isSufficient ? 0 : 1;
+        for (Map.Entry<ReplicaSet, Integer> entry : countReplicaSets(health).entrySet()) {
+            ReplicaSet replicas = entry.getKey();
+            int blobCount = entry.getValue();
+            replicas.listed.forEach(worker -> blobCounts.merge(worker, blobCount, Integer::sum));
+            boolean isSufficient = placement.isSufficient(replicas.confirmed);
+            underReplicatedCount += isSufficient ? 0 : blobCount;
             // A replica that is unreachable is no violation until its repair is due, and one that is still being
             // fetched ends none.
-            zoneViolationCount +=
-                    placement.isSpread(isSufficient ? confirmed : health.listReplicasWithinRepairDelay(blob)) ? 0 : 1;
-            unavailableCount += health.isReadable(blob) ? 0 : 1;
+            List<String> holders = isSufficient ? replicas.confirmed : health.selectWithinRepairDelay(replicas.listed);
+            zoneViolationCount += placement.isSpread(holders) ? 0 : blobCount;
+            unavailableCount += replicas.isReadable ? 0 : blobCount;
         }
         List<ClusterStatus.Node> nodes = catalog.members().values().stream()
                 .map(member -> describeMember(node, leadership, member, blobCounts, pendingNodes))
@@ -65,6 +66,18 @@ public final class ClusterInspector {
                 node.getClusterId(catalog),
                 catalog.findEpoch().computeIdFloor(),
                 leadership.listVoters());
+    }
+
+    /** Files share few copysets, so the placement rules run once for many files. */
+    private static Map<ReplicaSet, Integer> countReplicaSets(ReplicaHealth health) {
+        Map<ReplicaSet, Integer> blobCounts = new HashMap<>();
+        for (Blob blob : health.getCatalog().blobs().values()) {
+            blobCounts.merge(
+                    new ReplicaSet(blob.replicas(), health.listConfirmedReplicas(blob), health.isReadable(blob)),
+                    1,
+                    Integer::sum);
+        }
+        return blobCounts;
     }
 
     /** Returns the nodes that still have neither sent a heartbeat in this term nor timed out. */
@@ -117,4 +130,6 @@ public final class ClusterInspector {
                 orphans.map(OrphanReport::fileCount).orElse(0),
                 orphans.map(OrphanReport::byteCount).orElse(0L));
     }
+
+    private record ReplicaSet(List<String> listed, List<String> confirmed, boolean isReadable) {}
 }

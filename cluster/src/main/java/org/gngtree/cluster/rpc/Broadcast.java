@@ -1,8 +1,6 @@
 package org.gngtree.cluster.rpc;
 
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,20 +17,20 @@ public final class Broadcast {
     public static <R> SortedMap<String, R> callEach(
             Scheduler scheduler, HedgePolicy hedgePolicy, Collection<String> nodes, Function<String, R> call) {
         SortedMap<String, R> replies = new TreeMap<>();
-        List<Long> finishedNanos = new ArrayList<>();
+        CallDurations durations = new CallDurations();
         AtomicInteger pendingCount = new AtomicInteger(nodes.size());
         long startNanoTime = scheduler.getNanoTime();
         Mailbox mailbox = new Mailbox(scheduler);
         for (String node : nodes) {
             Consumer<R> onSuccess = reply -> {
                 replies.put(node, reply);
-                finishedNanos.add(scheduler.getNanoTime() - startNanoTime);
+                durations.addNanos(scheduler.getNanoTime() - startNanoTime);
                 pendingCount.decrementAndGet();
             };
             mailbox.startCall(() -> call.apply(node), onSuccess, error -> pendingCount.decrementAndGet());
         }
         mailbox.runUntil(() -> pendingCount.get() == 0, hedgePolicy.getCheckInterval(), () -> {
-            if (scheduler.getNanoTime() - startNanoTime > hedgePolicy.getDelayNanos(finishedNanos, nodes.size())) {
+            if (scheduler.getNanoTime() - startNanoTime > hedgePolicy.getDelayNanos(durations, nodes.size())) {
                 pendingCount.set(0);
             }
         });

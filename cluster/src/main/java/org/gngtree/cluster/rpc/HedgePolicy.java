@@ -22,17 +22,11 @@ public record HedgePolicy(Duration minDelay, double medianFactor, Duration maxDe
     public static final HedgePolicy OVERDUE = new HedgePolicy(Duration.ofSeconds(1), 4, RpcMethod.LONG_TIMEOUT);
 
     /** Returns the delay in nanoseconds, given the durations of the finished ones among {@code callCount} calls. */
-    public long getDelayNanos(List<Long> finishedNanos, int callCount) {
-        return getDelayNanosOfSorted(finishedNanos.stream().sorted().toList(), callCount);
-    }
-
-    /** Like {@link #getDelayNanos}, in constant time for the ascending {@code finishedNanos}. */
-    public long getDelayNanosOfSorted(List<Long> finishedNanos, int callCount) {
-        if (finishedNanos.isEmpty() || finishedNanos.size() < callCount / 2) {
+    public long getDelayNanos(CallDurations finished, int callCount) {
+        if (finished.getCount() < Math.max(1, callCount / 2)) {
             return maxDelay.toNanos();
         }
-        long median = finishedNanos.get(finishedNanos.size() / 2);
-        return Math.clamp((long) (median * medianFactor), minDelay.toNanos(), maxDelay.toNanos());
+        return Math.clamp((long) (finished.getMedianNanos() * medianFactor), minDelay.toNanos(), maxDelay.toNanos());
     }
 
     /** Returns how often running calls are compared with the delay. */

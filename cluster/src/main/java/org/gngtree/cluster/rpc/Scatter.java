@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -258,7 +257,7 @@ public final class Scatter<I, R> {
         private final Mailbox mailbox = new Mailbox(scheduler);
         private final Consumer<R> sink;
         private final List<Group> groups = new ArrayList<>();
-        private final List<Long> finishedNanos = new ArrayList<>();
+        private final CallDurations durations = new CallDurations();
         private final List<Group> waitingGroups = new ArrayList<>();
         private final Set<String> refusingNodes = new HashSet<>();
         private int topGroupCount;
@@ -297,20 +296,25 @@ public final class Scatter<I, R> {
         private int startGroups(List<I> items, Set<String> excludedNodes, @Nullable Group parent) {
             Map<String, List<I>> itemsByNode = new LinkedHashMap<>();
             for (I item : items) {
-                Optional<String> node = replicaFunction.apply(item).stream()
-                        .filter(replica -> !excludedNodes.contains(replica))
-                        .findFirst();
-                if (node.isEmpty()) {
+                String node = findReplica(item, excludedNodes);
+                if (node == null) {
                     exhaustedItem = item;
                     return 0;
                 }
-                itemsByNode
-                        .computeIfAbsent(node.get(), key -> new ArrayList<>())
-                        .add(item);
+                itemsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(item);
             }
             Consumer<Group> starter = parent == null ? waitingGroups::add : this::startGroup;
             itemsByNode.forEach((node, nodeItems) -> starter.accept(new Group(node, nodeItems, excludedNodes, parent)));
             return itemsByNode.size();
+        }
+
+        private @Nullable String findReplica(I item, Set<String> excludedNodes) {
+            for (String replica : replicaFunction.apply(item)) {
+                if (!excludedNodes.contains(replica)) {
+                    return replica;
+                }
+            }
+            return null;
         }
 
         private void startWaitingGroup() {
@@ -336,7 +340,7 @@ public final class Scatter<I, R> {
             mailbox.watchCall(
                     call,
                     reply -> {
-                        finishedNanos.add(scheduler.getNanoTime() - group.startNanoTime);
+                        durations.addNanos(scheduler.getNanoTime() - group.startNanoTime);
                         coverGroup(group, List.of(reply));
                     },
                     error -> handleFailure(group, error));
@@ -445,9 +449,9 @@ public final class Scatter<I, R> {
 
         private void hedgeGroups() {
             long nanoTime = scheduler.getNanoTime();
-            long delayNanos = hedgePolicy.getDelayNanos(finishedNanos, Math.min(topGroupCount, maxGroupCount));
+            long delayNanos = hedgePolicy.getDelayNanos(durations, Math.min(topGroupCount, maxGroupCount));
             long reportDelayNanos =
-                    HedgePolicy.OVERDUE.getDelayNanos(finishedNanos, Math.min(topGroupCount, maxGroupCount));
+                    HedgePolicy.OVERDUE.getDelayNanos(durations, Math.min(topGroupCount, maxGroupCount));
             groups.removeIf(group -> group.callError != null || !group.isNeeded());
             for (Group group : List.copyOf(groups)) {
                 long elapsedNanos = nanoTime - group.progressNanoTime;

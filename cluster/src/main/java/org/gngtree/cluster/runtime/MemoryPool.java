@@ -78,6 +78,9 @@ public enum MemoryPool {
     /** The part of {@link #BUILD_CACHE} that sorted rows may take. */
     public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
 
+    /** The part of {@link #BUILD_CACHE} above which a builder prefetches no more replies. */
+    public static final double PREFETCHED_REPLY_FRACTION = 1.0 / 32;
+
     /** Partially received messages, per traffic class. */
     public static final double RECEIVE_FRACTION = 1.0 / 16;
 

@@ -1,12 +1,9 @@
 package org.gngtree.cluster.speed;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,9 +20,9 @@ import java.util.stream.Stream;
  */
 final class SlowNodeDetector {
     private static final int MIN_LOST_RACE_COUNT = 3;
-    private static final long LOST_RACE_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final Duration LOST_RACE_WINDOW = Duration.ofSeconds(30);
     private static final long STRAGGLER_NANOS = Duration.ofMinutes(2).toNanos();
-    private static final long OVERDUE_WINDOW_NANOS = Duration.ofSeconds(4).toNanos();
+    private static final Duration OVERDUE_WINDOW = Duration.ofSeconds(4);
     private static final long HEALTHY_PROBE_INTERVAL_NANOS =
             Duration.ofSeconds(1).toNanos();
     private static final long SLOW_PROBE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
@@ -33,8 +30,8 @@ final class SlowNodeDetector {
     /** Beyond the first, at most one in this many nodes counts as slow, so that mistakes cannot cascade. */
     private static final int NODES_PER_SLOW_NODE = 12;
 
-    private final Map<String, Queue<Long>> lostRaceNanoTimes = new TreeMap<>();
-    private final Map<String, Queue<Long>> overdueNanoTimes = new TreeMap<>();
+    private final ReportWindow lostRaces = new ReportWindow(LOST_RACE_WINDOW);
+    private final ReportWindow overdueCalls = new ReportWindow(OVERDUE_WINDOW);
     private final Map<String, Long> stragglerNanoTimes = new TreeMap<>();
     private final Map<String, Long> passedProbeNanoTimes = new TreeMap<>();
 
@@ -45,18 +42,18 @@ final class SlowNodeDetector {
     Set<String> addReport(SpeedReport report, long nanoTime, int liveNodeCount) {
         // Behind a slow link, all peers seem slow.
         if (!failedProbeNanoTimes.containsKey(report.sender())) {
-            addTimes(lostRaceNanoTimes, report.stragglers(), nanoTime);
-            addTimes(overdueNanoTimes, report.overdueNodes(), nanoTime);
+            lostRaces.addReports(report.stragglers(), nanoTime);
+            overdueCalls.addReports(report.overdueNodes(), nanoTime);
         }
-        removeTimesBefore(lostRaceNanoTimes, nanoTime - LOST_RACE_WINDOW_NANOS);
-        removeTimesBefore(overdueNanoTimes, nanoTime - OVERDUE_WINDOW_NANOS);
+        lostRaces.removeExpiredReports(nanoTime);
+        overdueCalls.removeExpiredReports(nanoTime);
         passedProbeNanoTimes
                 .values()
                 .removeIf(probeNanoTime -> nanoTime - probeNanoTime > HEALTHY_PROBE_INTERVAL_NANOS);
         int maxSlowCount = liveNodeCount / NODES_PER_SLOW_NODE;
         stragglerNanoTimes.values().removeIf(start -> maxSlowCount == 0 || nanoTime - start > STRAGGLER_NANOS);
-        lostRaceNanoTimes.forEach((name, nanoTimes) -> {
-            if (nanoTimes.size() >= MIN_LOST_RACE_COUNT && stragglerNanoTimes.size() < maxSlowCount) {
+        lostRaces.getCounts().forEach((name, count) -> {
+            if (count >= MIN_LOST_RACE_COUNT && stragglerNanoTimes.size() < maxSlowCount) {
                 stragglerNanoTimes.putIfAbsent(name, nanoTime);
             }
         });
@@ -68,8 +65,10 @@ final class SlowNodeDetector {
 
     /** Forgets the nodes for which {@code isDown} holds, so that they do not count against the limit. */
     void removeNodes(Predicate<String> isDown) {
-        Stream.of(lostRaceNanoTimes, overdueNanoTimes, stragglerNanoTimes, failedProbeNanoTimes)
-                .forEach(map -> map.keySet().removeIf(isDown));
+        lostRaces.removeNodes(isDown);
+        overdueCalls.removeNodes(isDown);
+        stragglerNanoTimes.keySet().removeIf(isDown);
+        failedProbeNanoTimes.keySet().removeIf(isDown);
     }
 
     /** Returns a slow worker whose next probe is due, or else the most reported one without a recent probe. */
@@ -84,9 +83,9 @@ final class SlowNodeDetector {
 
     /** Returns the node with the most recent reports of overdue calls, among those that match {@code filter}. */
     Optional<String> findMostOverdueNode(Predicate<String> filter) {
-        return overdueNanoTimes.entrySet().stream()
+        return overdueCalls.getCounts().entrySet().stream()
                 .filter(reports -> filter.test(reports.getKey()))
-                .max(Comparator.comparingInt(reports -> reports.getValue().size()))
+                .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey);
     }
 
@@ -101,15 +100,5 @@ final class SlowNodeDetector {
             failedProbeNanoTimes.remove(name);
             passedProbeNanoTimes.put(name, nanoTime);
         }
-    }
-
-    private static void addTimes(Map<String, Queue<Long>> nanoTimesByNode, Set<String> names, long nanoTime) {
-        names.forEach(name ->
-                nanoTimesByNode.computeIfAbsent(name, _ -> new ArrayDeque<>()).add(nanoTime));
-    }
-
-    private static void removeTimesBefore(Map<String, Queue<Long>> nanoTimesByNode, long minNanoTime) {
-        nanoTimesByNode.values().forEach(nanoTimes -> nanoTimes.removeIf(nanoTime -> nanoTime - minNanoTime < 0));
-        nanoTimesByNode.values().removeIf(Queue::isEmpty);
     }
 }

@@ -1,6 +1,9 @@
 package org.gngtree.cluster.speed;
 
+import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * What a node tells the leader about its own speed, and about that of its peers since its previous report.
@@ -9,4 +12,13 @@ import java.util.Set;
  * @param overdueNodes the nodes on which a call took far longer than its siblings
  * @param stragglers the nodes that lost a race against a hedged call
  */
-public record SpeedReport(String sender, boolean isStarting, Set<String> overdueNodes, Set<String> stragglers) {}
+public record SpeedReport(String sender, boolean isStarting, Set<String> overdueNodes, Set<String> stragglers) {
+    /** Returns this report without the peers that match {@code filter}. */
+    SpeedReport removeNodes(Predicate<String> filter) {
+        return new SpeedReport(sender, isStarting, removeNames(overdueNodes, filter), removeNames(stragglers, filter));
+    }
+
+    private static Set<String> removeNames(Set<String> names, Predicate<String> filter) {
+        return names.stream().filter(filter.negate()).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+}

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -17,15 +18,20 @@ import org.slf4j.LoggerFactory;
 public final class SpeedTracker {
     private static final Logger LOG = LoggerFactory.getLogger(SpeedTracker.class);
 
+    /** Spaces the removals of down nodes from the detector, each of which visits all reported nodes. */
+    private static final long REMOVAL_NANOS_PER_MEMBER = 100_000;
+
     private final Scheduler scheduler;
     private final NodeCaller caller;
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private final Set<String> startingNodes = new TreeSet<>();
     private boolean isProbing;
+    private long removalNanoTime;
 
     public SpeedTracker(Scheduler scheduler, NodeCaller caller) {
         this.scheduler = scheduler;
         this.caller = caller;
+        removalNanoTime = scheduler.getNanoTime();
     }
 
     /** Records {@code report}, starts a probe if one is due, and returns the slow nodes. */
@@ -39,10 +45,15 @@ public final class SpeedTracker {
         }
         startingNodes.retainAll(catalog.members().keySet());
         long nanoTime = scheduler.getNanoTime();
-        Set<String> slowNodes =
-                detector.addReport(report, nanoTime, catalog.members().size() - timedOutNodes.size());
-        detector.removeNodes(
-                name -> timedOutNodes.contains(name) || !catalog.members().containsKey(name));
+        Predicate<String> isDown =
+                name -> timedOutNodes.contains(name) || !catalog.members().containsKey(name);
+        Set<String> slowNodes = detector.addReport(
+                report.removeNodes(isDown), nanoTime, catalog.members().size() - timedOutNodes.size());
+        if (nanoTime - removalNanoTime
+                >= REMOVAL_NANOS_PER_MEMBER * catalog.members().size()) {
+            removalNanoTime = nanoTime;
+            detector.removeNodes(isDown);
+        }
         if (!isProbing) {
             detector.selectProbeTarget(nanoTime).ifPresent(target -> startProbe(target, catalog));
         }

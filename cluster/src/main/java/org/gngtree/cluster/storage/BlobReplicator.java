@@ -19,6 +19,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.CallDurations;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.StragglerMonitor;
 import org.gngtree.cluster.runtime.Mailbox;
@@ -123,7 +124,7 @@ public final class BlobReplicator {
         private final Set<String> excludedWorkers;
         private final List<String> targets = new ArrayList<>();
         private final Map<String, Long> startNanoTimes = new LinkedHashMap<>();
-        private final List<Long> finishedNanos = new ArrayList<>();
+        private final CallDurations durations = new CallDurations();
         private String lastFailure = "too few workers are reachable";
 
         Replication(
@@ -154,9 +155,9 @@ public final class BlobReplicator {
         }
 
         private void startTargets() {
-            Duration delay = Duration.ofNanos(STRAGGLER_POLICY.getDelayNanos(finishedNanos, 1));
+            Duration delay = Duration.ofNanos(STRAGGLER_POLICY.getDelayNanos(durations, 1));
             List<String> expectedHolders = new ArrayList<>(holders);
-            Duration reportDelay = Duration.ofNanos(HedgePolicy.OVERDUE.getDelayNanos(finishedNanos, 1));
+            Duration reportDelay = Duration.ofNanos(HedgePolicy.OVERDUE.getDelayNanos(durations, 1));
             StragglerMonitor stragglers = node.catalogClient().getSpeeds();
             startNanoTimes.forEach((target, startNanoTime) -> {
                 if (node.tasks().hasElapsed(startNanoTime, reportDelay)) {
@@ -213,7 +214,7 @@ public final class BlobReplicator {
                     reply -> {
                         startNanoTimes.remove(target);
                         holders.add(target);
-                        finishedNanos.add(node.scheduler().getNanoTime() - startNanoTime);
+                        durations.addNanos(node.scheduler().getNanoTime() - startNanoTime);
                     },
                     error -> {
                         startNanoTimes.remove(target);

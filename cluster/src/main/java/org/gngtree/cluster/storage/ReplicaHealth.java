@@ -72,9 +72,9 @@ public final class ReplicaHealth {
                 .toList();
     }
 
-    /** Returns the replicas without those on workers that have been silent for the repair delay. */
-    public List<String> listReplicasWithinRepairDelay(Blob blob) {
-        return blob.replicas().stream().filter(worker -> !isRepairDue(worker)).toList();
+    /** Returns {@code workers} without those that have been silent for the repair delay. */
+    public List<String> selectWithinRepairDelay(List<String> workers) {
+        return workers.stream().filter(worker -> !isRepairDue(worker)).toList();
     }
 
     /** Returns whether a replica of {@code blob} is on a live worker that does not report it missing. */

@@ -75,6 +75,17 @@ public final class NodeStatistics implements NodeCounts {
         return merged;
     }
 
+    /** Returns the statistics of the nodes with at least {@code minRowCount} rows. */
+    public NodeStatistics selectNodes(long minRowCount) {
+        NodeStatistics selected = new NodeStatistics(size);
+        for (int index = 0; index < size; index++) {
+            if (rowCounts[index] >= minRowCount) {
+                selected.appendEntry(this, index);
+            }
+        }
+        return selected;
+    }
+
     private void appendEntry(NodeStatistics source, int index) {
         appendRows(source.treeNodeIds[index], source.rowCounts[index], source.minIds[index], source.maxIds[index]);
     }

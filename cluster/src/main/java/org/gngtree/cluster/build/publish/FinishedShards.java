@@ -2,15 +2,17 @@ package org.gngtree.cluster.build.publish;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
-import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
@@ -22,7 +24,12 @@ public final class FinishedShards {
     private final NodeContext node;
     private final BlobReplicator replicator;
     private final SortedMap<Integer, ShardResult> results = new ConcurrentSkipListMap<>();
-    private final Map<String, CompletableFuture<Boolean>> restorations = new TreeMap<>();
+    private final Map<Integer, CompletableFuture<Boolean>> restorations = new TreeMap<>();
+
+    /** The shards whose replicas have not been compared with {@link #timedOutWorkers}. */
+    private final Set<Integer> uncheckedIndexes = new TreeSet<>();
+
+    private Set<String> timedOutWorkers = Set.of();
 
     public FinishedShards(NodeContext node, BlobReplicator replicator) {
         this.node = node;
@@ -31,6 +38,7 @@ public final class FinishedShards {
 
     public void addShard(int shardIndex, ShardResult result) {
         results.put(shardIndex, result);
+        uncheckedIndexes.add(shardIndex);
     }
 
     public int getCount() {
@@ -62,35 +70,50 @@ public final class FinishedShards {
 
     /** Starts to replace the replicas on unresponsive workers, so that this overlaps with the remaining shards. */
     public void replaceTimedOutReplicas() {
-        CatalogClient catalogClient = node.catalogClient();
-        for (ShardResult result : results.values()) {
-            List<String> replicas = result.blob().replicas();
-            if (replicas.stream().anyMatch(catalogClient::hasHeartbeatTimedOut)) {
-                startRestoration(
-                        result.blob()
-                                .withReplicas(replicas.stream()
-                                        .filter(worker -> !catalogClient.hasHeartbeatTimedOut(worker))
-                                        .toList()),
-                        Set.of());
+        Set<String> workers = node.getCatalog().listWorkers().stream()
+                .filter(node.catalogClient()::hasHeartbeatTimedOut)
+                .collect(Collectors.toSet());
+        if (!timedOutWorkers.containsAll(workers)) {
+            uncheckedIndexes.addAll(results.keySet());
+        }
+        timedOutWorkers = workers;
+        restorations.values().removeIf(CompletableFuture::isDone);
+        for (int index : List.copyOf(uncheckedIndexes)) {
+            // A running restoration replaces the result, which is checked afterwards.
+            if (!restorations.containsKey(index)) {
+                uncheckedIndexes.remove(index);
+                Optional.ofNullable(results.get(index)).ifPresent(result -> replaceTimedOutReplicas(result.blob()));
             }
+        }
+    }
+
+    private void replaceTimedOutReplicas(Blob blob) {
+        List<String> liveReplicas = blob.replicas().stream()
+                .filter(worker -> !timedOutWorkers.contains(worker))
+                .toList();
+        if (liveReplicas.size() < blob.replicas().size()) {
+            startRestoration(blob.withReplicas(liveReplicas), Set.of());
         }
     }
 
     /** Starts to add replicas to {@code blob}, which lists the intact ones, unless that is already under way. */
     void startRestoration(Blob blob, Set<String> excludedWorkers) {
         int shardIndex = BlobNames.getIndex(blob.name());
-        restorations.values().removeIf(CompletableFuture::isDone);
-        restorations.computeIfAbsent(
-                blob.name(),
-                name -> node.tasks().forkTask(() -> {
-                    boolean isRestored = !blob.replicas().isEmpty()
-                            && Tasks.tryAction("Restoring " + name, () -> {
-                                Blob restored = replicator.addReplicas(blob, excludedWorkers);
-                                results.computeIfPresent(
-                                        shardIndex, (index, result) -> new ShardResult(restored, result.summary()));
-                            });
-                    return isRestored || results.remove(shardIndex) == null;
-                }));
+        uncheckedIndexes.add(shardIndex);
+        restorations.compute(
+                shardIndex,
+                (_, previous) -> previous != null && !previous.isDone()
+                        ? previous
+                        : node.tasks().forkTask(() -> restoreShard(shardIndex, blob, excludedWorkers)));
+    }
+
+    private boolean restoreShard(int shardIndex, Blob blob, Set<String> excludedWorkers) {
+        boolean isRestored = !blob.replicas().isEmpty()
+                && Tasks.tryAction("Restoring " + blob.name(), () -> {
+                    Blob restored = replicator.addReplicas(blob, excludedWorkers);
+                    results.computeIfPresent(shardIndex, (_, result) -> new ShardResult(restored, result.summary()));
+                });
+        return isRestored || results.remove(shardIndex) == null;
     }
 
     public void awaitRestorations() {

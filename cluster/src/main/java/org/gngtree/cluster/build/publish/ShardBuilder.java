@@ -57,7 +57,6 @@ public final class ShardBuilder {
     /**
      * Has {@code worker} build a shard of {@code plan}. The levels of {@code tree} must be published.
      *
-     * @param emptyPartitions the indexes of partitions that have no row of the shard
      * @param expectedBlob the file to reproduce on that worker alone; null for a new, replicated shard
      */
     public ShardResult requestShard(
@@ -66,7 +65,7 @@ public final class ShardBuilder {
             UpperTree tree,
             ShardPlan plan,
             int shardIndex,
-            BitSet emptyPartitions,
+            PullHints hints,
             @Nullable ParentShard parent,
             @Nullable Blob expectedBlob) {
         int[] treeNodeIds = plan.getTreeNodeIds(shardIndex);
@@ -82,7 +81,7 @@ public final class ShardBuilder {
                                 shardIndex,
                                 treeNodeIds,
                                 specs,
-                                emptyPartitions.toByteArray(),
+                                hints,
                                 parent,
                                 expectedBlob));
     }
@@ -113,12 +112,13 @@ public final class ShardBuilder {
     private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request, RowBlock block) {
         ShardRows rows = new ShardRows(request.treeNodeIds(), request.specs(), block);
         recordStep(request, "Pull", () -> {
+            shuffle.announcePulls(workspace, request.hints().queuedShards());
             shuffle.pullSubtrees(
                     workspace,
                     request.job(),
                     request.levelCount(),
                     request.treeNodeIds(),
-                    BitSet.valueOf(request.emptyPartitions()),
+                    BitSet.valueOf(request.hints().emptyPartitions()),
                     rows);
             return true;
         });

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks a worker to build the shard with the subtrees {@code treeNodeIds}.
  *
- * @param emptyPartitions a bit for each partition that has no row of the shard
  * @param parent null if the shard trains its codebooks
  * @param expectedBlob the file to reproduce on that worker alone; null for a new, replicated shard
  */
@@ -20,7 +19,7 @@ record ShardRequest(
         int shardIndex,
         int[] treeNodeIds,
         List<NodeSpec> specs,
-        byte[] emptyPartitions,
+        PullHints hints,
         @Nullable ParentShard parent,
         @Nullable Blob expectedBlob)
         implements BuildJob.Request {

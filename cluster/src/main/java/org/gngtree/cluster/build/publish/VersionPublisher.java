@@ -15,6 +15,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.InputChecksum;
@@ -29,6 +30,7 @@ public final class VersionPublisher {
 
     private final BlobReplicator replicator;
     private final VersionLoader versionLoader;
+    private final BuildRecorder recorder;
     private final Leadership leadership;
     private final BuildKey key;
     private final FinishedShards shards;
@@ -37,6 +39,7 @@ public final class VersionPublisher {
             NodeContext node,
             BlobReplicator replicator,
             VersionLoader versionLoader,
+            BuildRecorder recorder,
             Leadership leadership,
             BuildKey key,
             FinishedShards shards) {
@@ -44,6 +47,7 @@ public final class VersionPublisher {
 
         this.replicator = replicator;
         this.versionLoader = versionLoader;
+        this.recorder = recorder;
         this.leadership = leadership;
         this.key = key;
         this.shards = shards;
@@ -51,10 +55,12 @@ public final class VersionPublisher {
 
     /** Publishes the version and returns true, or starts to restore the shards that lack replicas and returns false. */
     public boolean tryPublishVersion(UpperTree tree, InputChecksum inputChecksum) {
-        Manifest manifest = createManifest(tree, inputChecksum);
-        Blob manifestBlob = replicator.replicateBytes(key.getManifestName(), manifest.toBytes());
+        Manifest manifest = recorder.recordSpan(key.id(), "Create manifest", () -> createManifest(tree, inputChecksum));
+        Blob manifestBlob = recorder.recordSpan(
+                key.id(), "Store manifest", () -> replicator.replicateBytes(key.getManifestName(), manifest.toBytes()));
         List<Blob> shardBlobs = shards.listBlobs();
-        Map<String, Set<String>> blobNamesByNode = new HashMap<>(versionLoader.loadVersion(manifestBlob, shardBlobs));
+        Map<String, Set<String>> blobNamesByNode = new HashMap<>(recorder.recordSpan(
+                key.id(), "Load version", () -> versionLoader.loadVersion(manifestBlob, shardBlobs)));
         Catalog catalog = leadership.getCatalog();
         // The operator may stop a draining worker at any time, because its blob count omits uncommitted index files.
         blobNamesByNode.keySet().retainAll(Set.copyOf(catalog.listAcceptingWorkers()));

@@ -1,7 +1,7 @@
 package org.gngtree.cluster.build.shuffle;
 
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -11,7 +11,6 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.NodeStatistics;
-import org.gngtree.core.tree.NodeOrder;
 
 /** What the pass has found in some or all partitions. Immutable. */
 public final class RowAssignment {
@@ -51,27 +50,21 @@ public final class RowAssignment {
         return workers;
     }
 
-    /** Returns the partitions of the workers that have no row of {@code treeNodeIds}, which a pull need not call. */
-    public BitSet findEmptyPartitions(NodeOrder order, int[] treeNodeIds) {
-        int[] rangeIndexes = Arrays.stream(treeNodeIds)
-                .map(treeNodeId -> WorkerSummary.getRangeIndex(order, treeNodeId))
-                .toArray();
-        BitSet partitions = new BitSet();
-        workers.values().stream()
-                .filter(worker -> Arrays.stream(rangeIndexes).noneMatch(worker::isOccupied))
-                .forEach(worker -> worker.partitions().forEach(partitions::set));
-        return partitions;
+    /** Returns the statistics of the subtrees with many rows in the row files of {@code worker}. */
+    NodeStatistics decodeCounts(String worker) {
+        WorkerSummary summary = workers.get(worker);
+        return summary == null ? NodeStatistics.EMPTY : summary.decodeCounts();
     }
 
     /** Counts the rows from row files, and those that the builders of {@code plan} lacked. {@code builders} is by shard index. */
     public Build.RowCounts countRows(ShardPlan plan, List<String> builders) {
+        Map<String, NodeStatistics> countsByWorker = new HashMap<>();
         long movedRowCount = 0;
         for (int shardIndex = 0; shardIndex < builders.size(); shardIndex++) {
-            WorkerSummary builder = workers.get(builders.get(shardIndex));
-            Map<Integer, Long> localCounts = builder == null ? Map.of() : builder.clusteredCounts();
+            NodeStatistics localCounts = countsByWorker.computeIfAbsent(builders.get(shardIndex), this::decodeCounts);
             movedRowCount += plan.getRowCount(shardIndex)
                     - Arrays.stream(plan.getTreeNodeIds(shardIndex))
-                            .mapToLong(treeNodeId -> localCounts.getOrDefault(treeNodeId, 0L))
+                            .mapToLong(localCounts::getRowCount)
                             .sum();
         }
         return new Build.RowCounts(

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -18,6 +17,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.shard.ShardAncestry;
 import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.shuffle.NodeStatistics;
 import org.gngtree.core.shuffle.SubtreePlacement;
 import org.gngtree.core.shuffle.WorkerShares;
 import org.gngtree.core.tree.UpperTree;
@@ -48,10 +48,9 @@ public final class ShardPlanner {
                         .toArray(),
                 computeWeights(node.getCatalog(), workers, assignment));
         for (int worker = 0; worker < workers.size(); worker++) {
-            WorkerSummary summary = assignment.getWorkers().get(workers.get(worker));
-            Map<Integer, Long> counts = summary == null ? Map.of() : summary.clusteredCounts();
-            for (Map.Entry<Integer, Long> count : counts.entrySet()) {
-                placement.addLocalRows(subtreeByNodeId[count.getKey()], worker, count.getValue());
+            NodeStatistics counts = assignment.decodeCounts(workers.get(worker));
+            for (int treeNodeId : counts.listTreeNodeIds()) {
+                placement.addLocalRows(subtreeByNodeId[treeNodeId], worker, counts.getRowCount(treeNodeId));
             }
         }
         int regionCount = input.plan().placement() == ExecutionPlan.Placement.SCATTERED ? SCATTERED_REGION_COUNT : 1;

@@ -61,10 +61,19 @@ public final class Shuffle {
         List<Integer> partitions = workspace.getSources(job).listPartitionIndexes().stream()
                 .filter(index -> !emptyPartitions.get(index))
                 .toList();
-        puller.pullRows(
-                workspace,
-                new SubtreeRequest(job.forwardFrom(node.getName()), levelCount, partitions, treeNodeIds, null),
-                collector);
+        try {
+            puller.pullRows(
+                    workspace,
+                    new SubtreeRequest(job.forwardFrom(node.getName()), levelCount, partitions, treeNodeIds, null),
+                    collector);
+        } finally {
+            ReplyPrefetcher.getInstance(node, workspace).removeShard(treeNodeIds);
+        }
+    }
+
+    /** Lets the following pulls share their calls. Each of {@code shards} has the tree node ids of a later {@link #pullSubtrees} on this worker. */
+    public void announcePulls(Workspace workspace, List<int[]> shards) {
+        ReplyPrefetcher.getInstance(node, workspace).addShards(shards);
     }
 
     private record PassKey(int levelCount, int sourceGeneration) {}

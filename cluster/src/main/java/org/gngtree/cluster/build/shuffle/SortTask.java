@@ -1,11 +1,8 @@
 package org.gngtree.cluster.build.shuffle;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.gngtree.cluster.build.source.SourcePlan;
@@ -25,6 +22,9 @@ import org.gngtree.core.shuffle.NodeStatistics;
 final class SortTask implements PartitionTask<Integer, RowAssignment> {
     /** A run of row files has a few dozen subtrees with many rows. With a new seed, the further counts would not affect the placement. */
     private static final int MAX_REPORTED_NODE_COUNT = 256;
+
+    /** Most subtrees of a run have a few stray rows, whose counts would be most of what the leader receives. */
+    private static final int MIN_REPORTED_FRACTION_DENOMINATOR = 2048;
 
     private final NodeContext node;
     private final RunStores stores;
@@ -103,31 +103,21 @@ final class SortTask implements PartitionTask<Integer, RowAssignment> {
             readNanos += run.readNanos() / run.members().size();
         }
         NodeStatistics total = clustered.merge(unclustered);
-        BitSet ranges = new BitSet();
-        for (int treeNodeId : total.listTreeNodeIds()) {
-            ranges.set(WorkerSummary.getRangeIndex(store.getOrder(), treeNodeId));
-        }
+        long[] counts = Arrays.stream(clustered.listTreeNodeIds())
+                .mapToLong(clustered::getRowCount)
+                .sorted()
+                .toArray();
+        long clusteredRowCount = Arrays.stream(counts).sum();
+        long minReportedCount = Math.max(
+                clusteredRowCount / MIN_REPORTED_FRACTION_DENOMINATOR,
+                counts.length > MAX_REPORTED_NODE_COUNT ? counts[counts.length - MAX_REPORTED_NODE_COUNT] : 0);
         WorkerSummary summary = new WorkerSummary(
-                batch,
-                ranges.toByteArray(),
-                selectLargestCounts(clustered),
-                Arrays.stream(clustered.listTreeNodeIds())
-                        .mapToLong(clustered::getRowCount)
-                        .sum(),
+                Occupancy.fromStatistics(batch, total, store.getOrder()),
+                clustered.selectNodes(minReportedCount).toBytes(),
+                clusteredRowCount,
                 sources.countMaxRows(batch),
                 readNanos);
         return new RowAssignment(total, checksum, new TreeMap<>(Map.of(node.getName(), summary)));
-    }
-
-    private static SortedMap<Integer, Long> selectLargestCounts(NodeStatistics statistics) {
-        SortedMap<Integer, Long> counts = new TreeMap<>();
-        Arrays.stream(statistics.listTreeNodeIds())
-                .boxed()
-                .sorted(Comparator.<Integer>comparingLong(statistics::getRowCount)
-                        .reversed())
-                .limit(MAX_REPORTED_NODE_COUNT)
-                .forEach(treeNodeId -> counts.put(treeNodeId, statistics.getRowCount(treeNodeId)));
-        return counts;
     }
 
     @Override

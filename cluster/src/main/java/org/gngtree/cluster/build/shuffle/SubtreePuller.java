@@ -131,7 +131,7 @@ final class SubtreePuller {
                     new SubtreeRequest(pull.job(), pull.levelCount(), missing, pull.treeNodeIds(), cursor);
             SubtreeReply reply = worker.equals(node.getName())
                     ? localSource.serveLocally(workspace, request, sink)
-                    : callSource(worker, request, sink);
+                    : callSource(workspace, worker, request, sink);
             sink.finishPartitions(reply.finishedPartitions());
             if (reply.equals(SubtreeReply.SORTING)) {
                 handleSortingSource(workspace, worker, request);
@@ -141,8 +141,10 @@ final class SubtreePuller {
         }
     }
 
-    private SubtreeReply callSource(String worker, SubtreeRequest request, SubtreeSink sink) {
-        ByteBuffer message = node.peers().callNode(worker, SubtreeRequest.METHOD, request);
+    private SubtreeReply callSource(Workspace workspace, String worker, SubtreeRequest request, SubtreeSink sink) {
+        ByteBuffer message = ReplyPrefetcher.getInstance(node, workspace)
+                .fetchSmallReply(worker, request)
+                .orElseGet(() -> node.peers().callNode(worker, SubtreeRequest.METHOD, request));
         SubtreeReply reply = SubtreeReply.readFrom(message);
         sink.startPartitions(reply.startedPartitions());
         sink.addSegments(message);

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build.shuffle;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +17,7 @@ import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.Buffers;
@@ -27,6 +30,12 @@ import org.gngtree.core.tree.NodeOrder;
 final class SubtreeSource {
     private static final Duration MAX_SORT_WAIT = Duration.ofSeconds(5);
 
+    /** A reply is small up to a transfer divided by this: 16 KiB by default. */
+    private static final int SMALL_REPLIES_PER_TRANSFER = 128;
+
+    /** The small replies of one call have at most the bytes of this many of the largest. */
+    private static final int MAX_SMALL_REPLY_COUNT = 16;
+
     private final NodeContext node;
     private final RunStores stores;
 
@@ -34,6 +43,7 @@ final class SubtreeSource {
         this.node = node;
         this.stores = stores;
         workspaces.registerHandler(SubtreeRequest.METHOD, this::createReply);
+        workspaces.registerHandler(SmallReplyRequest.METHOD, this::createSmallReplies);
     }
 
     /** Serves a builder on this worker, which takes the rows of row files as they are read, without their encoding. */
@@ -78,6 +88,51 @@ final class SubtreeSource {
                     + copies.stream().mapToInt(Segments::byteCount).sum();
             return readSegments(store, copies, page.header.allocateMessage(size).put(encodedRows));
         });
+    }
+
+    private byte[][] createSmallReplies(Workspace workspace, SmallReplyRequest request) {
+        RunStore store = stores.getStore(workspace, request.job(), request.levelCount());
+        if (!request.partitions().stream()
+                .allMatch(index -> store.startPartition(request.job(), index).isDone())) {
+            return new byte[0][];
+        }
+        int maxBytes = node.settings().transferBytes() / SMALL_REPLIES_PER_TRANSFER;
+        long spareBytes = (long) MAX_SMALL_REPLY_COUNT * maxBytes;
+        List<Optional<Page>> pages = new ArrayList<>();
+        for (int[] treeNodeIds : request.shards()) {
+            Page page = planPage(
+                    workspace,
+                    store,
+                    request.selectShard(treeNodeIds),
+                    node.settings().transferBytes());
+            boolean isSmall = page.header.finishedPartitions().size()
+                            == request.partitions().size()
+                    && page.countBytes() <= Math.min(maxBytes, spareBytes)
+                    && page.pieces.stream().allMatch(Segments.class::isInstance);
+            spareBytes -= isSmall ? page.countBytes() : 0;
+            pages.add(isSmall ? Optional.of(page) : Optional.empty());
+        }
+        return node.rpc()
+                .produceBulkReply(() -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+                    byte[][] messages = new byte[pages.size()][0];
+                    for (int index = 0; index < messages.length; index++) {
+                        if (pages.get(index).isPresent()) {
+                            messages[index] =
+                                    encodeSegments(store, pages.get(index).orElseThrow());
+                        }
+                    }
+                    return messages;
+                }));
+    }
+
+    /** Returns the bulk message of a page that has only {@link Segments}. Call it from a unit of work. */
+    private static byte[] encodeSegments(RunStore store, Page page) throws IOException {
+        ByteBuffer message = page.header.allocateMessage(page.countBytes());
+        for (Piece piece : page.pieces) {
+            Segments segments = (Segments) piece;
+            store.readSegments(segments.run, segments.locations, message);
+        }
+        return Codec.BULK.encoder().apply(message);
     }
 
     /** Selects the pieces of the first partitions, up to the one that exceeds {@code maxBytes}. */
@@ -176,7 +231,11 @@ final class SubtreeSource {
         void visitRows(RowBlock block, int[] treeNodeIds, int offset);
     }
 
-    private record Page(SubtreeReply header, List<Piece> pieces) {}
+    private record Page(SubtreeReply header, List<Piece> pieces) {
+        int countBytes() {
+            return pieces.stream().mapToInt(Piece::byteCount).sum();
+        }
+    }
 
     /** Rows of one run that are read together. */
     private sealed interface Piece {

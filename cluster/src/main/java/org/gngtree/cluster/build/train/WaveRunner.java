@@ -29,7 +29,7 @@ final class WaveRunner {
             "build.train", RpcMethod.Purpose.TRAINING, RpcMethod.LONG_TIMEOUT, TaskRange.class, byte[][].class);
 
     /** Each trainer calls every worker, so more trainers than this cost more calls than they save work, unless memory requires them. */
-    private static final int PREFERRED_MAX_TRAINER_COUNT = 64;
+    private static final int PREFERRED_MAX_TRAINER_COUNT = 256;
 
     private final NodeContext node;
 

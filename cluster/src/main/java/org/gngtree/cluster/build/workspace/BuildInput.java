@@ -54,18 +54,13 @@ public record BuildInput(
     }
 
     /** Returns the workers that can scan a partition. All nodes prefer the same one, which holds the cached state. */
-    public List<String> orderReplicas(NodeContext node, int partitionIndex) {
-        return orderReplicas(
-                node, partitionIndex, partitions.get(partitionIndex).getReplicas(node.getCatalog()));
-    }
-
-    List<String> orderReplicas(NodeContext node, int partitionIndex, List<String> chunkReplicas) {
-        List<String> replicas = new ArrayList<>(chunkReplicas);
+    List<String> orderReplicas(Catalog catalog, int partitionIndex) {
+        List<String> replicas = new ArrayList<>(partitions.get(partitionIndex).getReplicas(catalog));
         Collections.rotate(replicas, -partitions.get(partitionIndex).replicaOffset());
         if (Hashes.combine(0, partitionIndex) < 0 && !replicas.isEmpty()) {
             // Spreads the partitions of a failed worker over all its peers.
             Collections.reverse(replicas.subList(1, replicas.size()));
         }
-        return node.peers().orderByHealth(replicas);
+        return replicas;
     }
 }

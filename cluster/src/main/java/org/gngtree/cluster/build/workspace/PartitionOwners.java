@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
@@ -38,7 +39,7 @@ public final class PartitionOwners {
     private final SortedMap<Integer, String> ownersByPartition = new TreeMap<>();
 
     private BuildJob.@Nullable MovesId movesId;
-    private volatile ChunkReplicas cachedReplicas = new ChunkReplicas(Map.of(), List.of());
+    private volatile ChunkReplicas cachedReplicas = new ChunkReplicas(Map.of(), new AtomicReferenceArray<>(0));
 
     PartitionOwners(NodeContext node, BuildInput input, SharedValues values, RowSources sources) {
         this.sources = sources;
@@ -62,23 +63,14 @@ public final class PartitionOwners {
     /** Fetches the moves of {@code job}, and returns the function from a partition index to its replicas in order of preference. It throws if all are down. */
     public Function<Integer, List<String>> loadReplicaOrder(BuildJob job) {
         Map<Integer, String> owners = values.getMoves(job).ownersByPartition();
-        ChunkReplicas replicas = getChunkReplicas();
         SourcePlan plan = sources.getPlan(job.sourceGeneration());
         return index -> {
             if (plan.isClustered(index)) {
                 return List.of(plan.getHolder(index), INPUT_CHUNKS);
             }
             int sliceIndex = plan.getChunkSliceIndex(index);
-            return requireLiveReplica(
-                    sliceIndex,
-                    preferOwner(
-                            replicas.isCurrentIn(node.getCatalog())
-                                    ? input.orderReplicas(
-                                            node,
-                                            sliceIndex,
-                                            replicas.byPartition().get(sliceIndex))
-                                    : input.orderReplicas(node, sliceIndex),
-                            owners.get(index)));
+            List<String> replicas = node.peers().orderByHealth(getChunkReplicas(sliceIndex));
+            return requireLiveReplica(sliceIndex, preferOwner(replicas, owners.get(index)));
         };
     }
 
@@ -130,7 +122,9 @@ public final class PartitionOwners {
 
     /** Each aggregator or relay would otherwise repeat the timeouts of its calls, for each of its own substitutes and halves. */
     private List<String> requireLiveReplica(int partitionIndex, List<String> replicas) {
-        if (!replicas.isEmpty() && replicas.stream().allMatch(node.catalogClient()::hasHeartbeatTimedOut)) {
+        if (!replicas.isEmpty()
+                && node.catalogClient().hasHeartbeatTimedOut(replicas.getFirst())
+                && replicas.stream().allMatch(node.catalogClient()::hasHeartbeatTimedOut)) {
             String chunkName = input.partitions().get(partitionIndex).chunk().blobName();
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
@@ -139,16 +133,19 @@ public final class PartitionOwners {
         return replicas;
     }
 
-    private ChunkReplicas getChunkReplicas() {
+    private List<String> getChunkReplicas(int sliceIndex) {
         Catalog catalog = node.getCatalog();
-        ChunkReplicas replicas = cachedReplicas;
-        if (!replicas.isCurrentIn(catalog)) {
-            replicas = new ChunkReplicas(
+        ChunkReplicas cache = cachedReplicas;
+        if (!cache.isCurrentIn(catalog)) {
+            cache = new ChunkReplicas(
                     catalog.blobs(),
-                    input.partitions().stream()
-                            .map(partition -> partition.getReplicas(catalog))
-                            .toList());
-            cachedReplicas = replicas;
+                    new AtomicReferenceArray<>(input.partitions().size()));
+            cachedReplicas = cache;
+        }
+        List<String> replicas = cache.bySlice().get(sliceIndex);
+        if (replicas == null) {
+            replicas = input.orderReplicas(catalog, sliceIndex);
+            cache.bySlice().set(sliceIndex, replicas);
         }
         return replicas;
     }
@@ -163,8 +160,8 @@ public final class PartitionOwners {
         return ordered;
     }
 
-    /** Saves each pull a search of the catalog for each partition. */
-    private record ChunkReplicas(Map<String, Blob> blobs, List<List<String>> byPartition) {
+    /** Saves each pull a search of the catalog for each partition. An element is null until its first use. */
+    private record ChunkReplicas(Map<String, Blob> blobs, AtomicReferenceArray<@Nullable List<String>> bySlice) {
         @SuppressWarnings(
                 "ReferenceEquality") // An unchanged map keeps its identity, and equals would visit every blob.
         boolean isCurrentIn(Catalog catalog) {

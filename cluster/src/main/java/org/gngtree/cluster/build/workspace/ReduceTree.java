@@ -27,6 +27,7 @@ public final class ReduceTree<A, R> {
             new HedgePolicy(Duration.ofSeconds(12), 4, HedgePolicy.BUILD.maxDelay());
 
     private final NodeContext node;
+    private final BuildRecorder recorder;
     private final PassRunner<A, R> passRunner;
     private final PassDispatcher dispatcher;
     private final PartitionTask<A, R> task;
@@ -34,6 +35,7 @@ public final class ReduceTree<A, R> {
 
     public ReduceTree(NodeContext node, Workspaces workspaces, BuildRecorder recorder, PartitionTask<A, R> task) {
         this.node = node;
+        this.recorder = recorder;
         this.passRunner = new PassRunner<>(node, workspaces, recorder, task);
         this.dispatcher = new PassDispatcher(node, task, passRunner);
         this.task = task;
@@ -52,12 +54,15 @@ public final class ReduceTree<A, R> {
     public R reduceAll(Workspace workspace, BuildJob job, A arguments) {
         byte[] encodedArguments = task.getArgumentCodec().encoder().apply(arguments);
         dispatcher.dispatchBatches(workspace, workspace.getOwners().attachMoves(job), encodedArguments);
-        return reduceRemotely(
-                workspace,
-                workspace.getOwners().attachMoves(job),
-                encodedArguments,
-                workspace.getSources(job).listPartitionIndexes(),
-                Integer.MAX_VALUE);
+        return recorder.recordSpan(
+                job.key().id(),
+                "Collect results",
+                () -> reduceRemotely(
+                        workspace,
+                        workspace.getOwners().attachMoves(job),
+                        encodedArguments,
+                        workspace.getSources(job).listPartitionIndexes(),
+                        Integer.MAX_VALUE));
     }
 
     private R handleRequest(Workspace workspace, Request request) {
@@ -82,9 +87,8 @@ public final class ReduceTree<A, R> {
         List<String> workers = List.copyOf(partitionsByWorker.keySet());
         int fanOut = node.settings().reduceFanOut();
         int height = 1;
-        int groupSize = 1;
-        for (; height < maxHeight && (long) groupSize * fanOut < workers.size(); height++) {
-            groupSize *= fanOut;
+        for (long capacity = fanOut; height < maxHeight && capacity < workers.size(); capacity *= fanOut) {
+            height++;
         }
         int childHeight = height - 1;
         BiFunction<String, List<Integer>, byte[]> call = (worker, indexes) ->
@@ -104,7 +108,9 @@ public final class ReduceTree<A, R> {
                                     .flatMap(List::stream)
                                     .flatMap(member -> partitionsByWorker.getOrDefault(member, List.of()).stream())
                                     .toList()));
-            scatter.streamReplies(splitEvenly(workers, Math.ceilDiv(workers.size(), groupSize)), total::addReply);
+            // With equal fan-outs on all levels, no single worker merges the results of half of the cluster.
+            int groupCount = Math.min(fanOut, (int) Math.ceil(StrictMath.pow(workers.size(), 1.0 / height)));
+            scatter.streamReplies(splitEvenly(workers, groupCount), total::addReply);
         }
         return total.getResult();
     }

@@ -2,8 +2,11 @@ package org.gngtree.cluster.build.workspace;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
@@ -34,20 +37,22 @@ public final class SharedValues {
 
     SharedValues(NodeContext node) {
         this.node = node;
-        this.broadcast = new ValueBroadcast(node, (name, value) -> encodedValues.getValue(name, () -> value));
+        this.broadcast = new ValueBroadcast(node);
     }
 
     /** Publishes {@code value}, and sends it to the workers in advance if that is faster. */
     public void broadcastValue(BuildJob job, String name, byte[] value) {
-        broadcast.pushValue(job, name, encodedValues.getValue(name, () -> value));
+        broadcast.pushValues(job, Map.of(name, encodedValues.getValue(name, () -> value)));
     }
 
     /** Publishes all {@code levels}, and broadcasts those from {@code firstIndex} on. */
     public void broadcastLevels(BuildJob job, List<Level> levels, int firstIndex) {
         publishLevels(levels);
+        Map<String, byte[]> valuesByName = new LinkedHashMap<>();
         for (int index = firstIndex; index < levels.size(); index++) {
-            broadcast.pushValue(job, LEVEL_PREFIX + index, publishLevel(index, levels.get(index)));
+            valuesByName.put(LEVEL_PREFIX + index, publishLevel(index, levels.get(index)));
         }
+        broadcast.pushValues(job, valuesByName);
     }
 
     private byte[] publishLevel(int index, Level level) {
@@ -90,7 +95,8 @@ public final class SharedValues {
                 .findValue(request.name())
                 .orElseThrow(() ->
                         new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " no longer has " + request.name()));
-        int length = Math.min(node.settings().transferBytes(), value.length - request.offset());
+        int length = Math.min(
+                node.settings().transferBytes(), Math.min(value.length, request.endOffset()) - request.offset());
         return Codec.allocateBulk(Integer.BYTES + length).putInt(value.length).put(value, request.offset(), length);
     }
 
@@ -100,16 +106,26 @@ public final class SharedValues {
                 name, () -> decoder.apply(encodedValues.getValue(name, () -> fetchValue(job, name)))));
     }
 
+    /** One stalled worker makes most others miss some piece of a large value, so the sender supplies only the gaps. */
     private byte[] fetchValue(BuildJob job, String name) {
+        NavigableMap<Integer, ValueBroadcast.Piece> pushed = broadcast.takePieces(name);
         ByteArrayOutputStream value = new ByteArrayOutputStream();
         for (int size = Integer.MAX_VALUE; value.size() < size; ) {
-            ByteBuffer piece =
-                    node.peers().callNode(job.sender(), READ_PIECE, new PieceRequest(job, name, value.size()));
-            size = piece.getInt();
-            value.write(piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
+            ValueBroadcast.Piece pushedPiece = pushed.get(value.size());
+            if (pushedPiece != null) {
+                size = pushedPiece.valueSize();
+                value.writeBytes(pushedPiece.bytes());
+            } else {
+                int endOffset = Objects.requireNonNullElse(pushed.higherKey(value.size()), size);
+                ByteBuffer piece = node.peers()
+                        .callNode(job.sender(), READ_PIECE, new PieceRequest(job, name, value.size(), endOffset));
+                size = piece.getInt();
+                value.write(piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
+            }
         }
         return value.toByteArray();
     }
 
-    record PieceRequest(BuildJob job, String name, int offset) implements BuildJob.Request {}
+    /** Asks for the first bytes of a value from {@code offset} below {@code endOffset}, which may exceed its size. */
+    record PieceRequest(BuildJob job, String name, int offset, int endOffset) implements BuildJob.Request {}
 }

@@ -1,6 +1,5 @@
 package org.gngtree.cluster.build.workspace;
 
-import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,22 +7,26 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes a large shared value to many workers before they need it. Each piece travels along its own tree, so the leader and every worker
- * send about one copy, where an inner node of a {@link ReduceTree} sends one per child. It only saves time: a worker that misses a
- * piece fetches the value from the sender of its request. Thread-safe.
+ * send about one copy, where an inner node of a {@link ReduceTree} sends one per child. It only saves time: a worker
+ * fetches the pieces that it has missed from the sender of its request. Thread-safe.
  */
 final class ValueBroadcast {
     /** A paused worker delays the build by at most this. */
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A worker that needs an incomplete value waits until no piece of it has arrived for this long. */
+    private static final Duration MAX_PIECE_INTERVAL = Duration.ofMillis(500);
 
     static final RpcMethod<Piece, Boolean> PUSH_PIECE = RpcMethod.define(
             "build.value-push", RpcMethod.Purpose.TRAINING, RpcMethod.LONG_TIMEOUT, Piece.class, Boolean.class);
@@ -32,35 +35,39 @@ final class ValueBroadcast {
     private static final int PIECES_PER_TRANSFER = 16;
 
     private final NodeContext node;
-    private final BiConsumer<String, byte[]> sink;
+    private final Map<String, Arrival> arrivals = new HashMap<>();
 
-    /** The pieces of each incomplete value, by their index. */
-    private final Map<String, SortedMap<Integer, byte[]>> receivedPieces = new HashMap<>();
-
-    /** {@code sink} gets the name and the bytes of each value that this node has received. */
-    ValueBroadcast(NodeContext node, BiConsumer<String, byte[]> sink) {
+    ValueBroadcast(NodeContext node) {
         this.node = node;
-        this.sink = sink;
     }
 
-    /** Sends {@code value} to the available workers, unless it or the cluster is so small that fetching it is as fast. */
-    void pushValue(BuildJob job, String name, byte[] value) {
+    /** Sends {@code valuesByName} to the available workers, unless a value or the cluster is so small that fetching it is as fast. */
+    void pushValues(BuildJob job, Map<String, byte[]> valuesByName) {
         List<String> workers = node.peers().listAvailableWorkers();
         int pieceSize = Math.ceilDiv(node.settings().transferBytes(), PIECES_PER_TRANSFER);
-        int reduceFanOut = node.settings().reduceFanOut();
-        if (value.length < pieceSize / 4 || workers.size() <= reduceFanOut * reduceFanOut) {
+        if (!node.settings().isLargeCluster(workers.size())) {
             return;
         }
-        int pieceCount = Math.ceilDiv(value.length, pieceSize);
         List<CompletableFuture<Boolean>> calls = new ArrayList<>();
-        for (int index = 0; index < pieceCount; index++) {
-            List<String> targets = new ArrayList<>(workers);
-            Collections.shuffle(targets, new Random(index));
-            byte[] bytes =
-                    Arrays.copyOfRange(value, index * pieceSize, Math.min(value.length, (index + 1) * pieceSize));
-            calls.add(startPush(new Piece(job, name, index, pieceCount, bytes, List.of()), targets));
-        }
+        valuesByName.forEach((name, value) -> {
+            for (int offset = 0; offset < value.length && value.length >= pieceSize / 4; offset += pieceSize) {
+                List<String> targets = new ArrayList<>(workers);
+                Collections.shuffle(targets, new Random(calls.size()));
+                byte[] bytes = Arrays.copyOfRange(value, offset, Math.min(value.length, offset + pieceSize));
+                calls.add(startPush(new Piece(job, name, offset, value.length, bytes, List.of()), targets));
+            }
+        });
         awaitCalls(calls);
+    }
+
+    /** Returns the received pieces of a value by their offset, once all have arrived or no more seem to come. Later ones are only forwarded. */
+    NavigableMap<Integer, Piece> takePieces(String name) {
+        Arrival arrival = getArrival(name);
+        for (int byteCount = 0; arrival.byteCount > byteCount; ) {
+            byteCount = arrival.byteCount;
+            node.tasks().awaitDone(arrival.completion, MAX_PIECE_INTERVAL);
+        }
+        return arrival.takePieces();
     }
 
     /** Stores {@code piece}, and returns once its further targets have it. */
@@ -69,7 +76,7 @@ final class ValueBroadcast {
                 ReduceTree.splitEvenly(piece.targets, Math.min(FAN_OUT, piece.targets.size())).stream()
                         .map(targets -> startPush(piece, targets))
                         .toList();
-        storePiece(piece);
+        getArrival(piece.name).addPiece(piece);
         return awaitCalls(calls);
     }
 
@@ -82,25 +89,41 @@ final class ValueBroadcast {
         return node.tasks().awaitDone(CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)), TIMEOUT);
     }
 
-    private void storePiece(Piece piece) {
-        ByteArrayOutputStream value = new ByteArrayOutputStream();
-        synchronized (this) {
-            SortedMap<Integer, byte[]> pieces = receivedPieces.computeIfAbsent(piece.name, _ -> new TreeMap<>());
-            pieces.put(piece.index, piece.bytes);
-            if (pieces.size() < piece.pieceCount) {
-                return;
+    private synchronized Arrival getArrival(String name) {
+        return arrivals.computeIfAbsent(name, _ -> new Arrival());
+    }
+
+    /** The pieces of one value that this node has received. */
+    private static final class Arrival {
+        private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+
+        /** Null once they have been taken. */
+        private @Nullable NavigableMap<Integer, Piece> piecesByOffset = new TreeMap<>();
+
+        private volatile int byteCount;
+
+        synchronized void addPiece(Piece piece) {
+            if (piecesByOffset != null && piecesByOffset.put(piece.offset, piece.withTargets(List.of())) == null) {
+                int newByteCount = byteCount + piece.bytes.length;
+                byteCount = newByteCount;
+                if (newByteCount >= piece.valueSize) {
+                    completion.complete(true);
+                }
             }
-            pieces.values().forEach(value::writeBytes);
-            receivedPieces.remove(piece.name);
         }
-        sink.accept(piece.name, value.toByteArray());
+
+        synchronized NavigableMap<Integer, Piece> takePieces() {
+            NavigableMap<Integer, Piece> pieces = Objects.requireNonNullElseGet(piecesByOffset, TreeMap::new);
+            piecesByOffset = null;
+            return pieces;
+        }
     }
 
     /** The receiver passes the piece on to {@code targets}. */
-    record Piece(BuildJob job, String name, int index, int pieceCount, byte[] bytes, List<String> targets)
+    record Piece(BuildJob job, String name, int offset, int valueSize, byte[] bytes, List<String> targets)
             implements BuildJob.Request {
         Piece withTargets(List<String> newTargets) {
-            return new Piece(job, name, index, pieceCount, bytes, newTargets);
+            return new Piece(job, name, offset, valueSize, bytes, newTargets);
         }
     }
 }
