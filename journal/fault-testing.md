@@ -255,6 +255,7 @@ Lower-case names are [checks of the simulation](simulation.md#faults-and-checks)
 | G34 | `TokenTest`, `AccessControlTest` |
 | G35 | `TransportSecurityTest`, `RaftPortTest`, `NodeRemovalTest`, `RemovedNodeIT` |
 | G36 | `AuditLogTest` |
+| G37 | `ClusterInitializerTest`; `DashboardFixture` fails on a Content-Security-Policy violation. No test checks where the token is stored |
 
 The process tests run 3 coordinators and 6 workers in 3 zones, with TLS and 18 clients.
 

@@ -104,11 +104,11 @@ On a single core, builds run at nice 13, and searches beyond their share at 19. 
 | Hedging | A call is slow after four times the median of its siblings, within bounds that are at least 300 ms, or 350 to 450 ms for a relay. The bounds grow with the node's recent median call, which starts at 500 ms, up to 5 s, and then with the batch size. The second replica may have to load the index, so its call is slow only after the upper bound. |
 | Progress check | A slow call is repeated on the next replica unless its worker confirms, within the lower bound, that the search is running or waits in a queue that advances. A worker that uses over 60% of its cores confirms any search of its last 4 s. A confirmation holds for four times the call's age, at most 2 s. |
 | Hedging budget | Before the upper bound, a node repeats one call per 10 answered ones, and at most 16 at once. Refused calls use the same budget once more than two workers have refused a step. Other failover is free. |
-| Batches | Calls with 8 or more queries of a batch of 64 or more share one circular scan per core, which adds nothing to the backlog. They wait for memory in arrival order, without a refusal before their timeout. |
-| Admission on the receiving node | The limit is the number of requests that the node completed in the last second. Its minimum is 160 divided by the number of nodes, within 4 to 16. It applies once more than half of it has been in use for 2 s, so bursts and failovers pass, and it stays in force while many requests are refused. A request above it is queued, or else gets 503 `overloaded` at once. kNN queries may use a quarter of the limit even while range queries fill it. Batches have a separate limit of this kind, in which each counts once; the large step and the labels do not count. |
+| Batches | Calls with 8 or more queries of a batch of 64 or more share one circular scan per core, and start in arrival order. With over 12 of them, a worker refuses such batches at a backlog of 4 s, by its recent rate or the oldest call's age. |
+| Admission on the receiving node | The limit is the number of requests that the node completed in the last second. Its minimum is 160 divided by the number of nodes, within 4 to 16. It applies once more than half of it has been in use for 2 s, so bursts and failovers pass, and it stays in force while many requests are refused. A request above it is queued, or else gets 503 `overloaded` at once. kNN queries may use a quarter of the limit even while range queries fill it. Batches below 64 queries and larger ones each have a separate limit of this kind, in which each counts once, and at most 128 large ones run at once; the large step and the labels do not count. |
 | Queue on the receiving node | In the first 2 minutes of a backlog, as after a fault or a restart, requests above the limit wait in order. For 2 s after a client has disconnected the newest goes first, because the oldest would time out as well. One gets `overloaded` after 10 s or half of its timeout. It is not queued if the queue is too long for that wait at the limit's rate, if as many clients as the minimum limit have disconnected in this backlog, or if 192 queries or 32 batches already run or wait. |
 | Refusals | Beyond 100 `overloaded` replies a second, a node pauses each refused connection for up to 1 s, its `Retry-After`, before it reads the next request. Clients that repeat at once on their connections thus leave the cores to searches. |
-| Admission on a worker | A search is refused while its class has a backlog of 4 s. The backlog of expensive searches refuses a batch at once, and a single query after 30 ms of work. The caller tries the other replicas within the hedging budget, but not for 32 or more probes, and then replies 503 `overloaded`. |
+| Admission on a worker | A search is refused while its class has a backlog of 4 s. The backlog of expensive searches refuses a batch at once, and a single query after 30 ms of work. The caller tries the other replicas within the hedging budget, and then replies 503 `overloaded`. |
 | Memory | Both nodes reserve a request's memory. Small queries have their own pools, so batches and slow readers do not displace them. A worker runs a large batch in waves of at most 1/32 of its heap. |
 
 The clients retry a refusal until their retry timeout, so their callers see an overload
