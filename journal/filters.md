@@ -101,6 +101,10 @@ A rebuild restores payloads from the previous frames, which was 15% of its profi
 short values as three words, gained nothing measurable: the ratios were 1.11 and 1.23 before. Each value is still converted four times,
 so the next step is to carry columns through the shuffle instead of rows of bytes.
 
+On an idle 32-core machine, `c2bc9f69` and `d99d97ae` each built 4M `manifold` rows on three new clusters of eight workers, with five alternating rounds per cluster.
+Four attributes took 1.07 to 1.20 times the nodes' CPU time in the last two rounds, and 1.17 in the median. Disk stalls made wall times vary from 2.1 to 7.0 s. The best of
+each cluster's last three rounds gives ratios of 1.00, 1.01, 1.06, 1.08, 1.14 and 1.18. Earlier rounds favour the attributes, because the plain rows go first and warm up the JVMs.
+
 ## Uploading
 
 Four attributes halve the [upload rate](attribute-storage.md#cost). In a worker's profile, converting values took 20%, over half of that in `LocalDate.parse`; parsing
