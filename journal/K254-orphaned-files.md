@@ -48,7 +48,8 @@ A node now also remembers which marked files the new history has listed.
 ## Limits
 
 - Orphaned files are neither scrubbed nor repaired.
-- A file that the new history writes before a node's first pass, about a second, and never commits, becomes an orphan too.
+- A file that the new history writes before a node's first pass, about a second, and never commits, becomes an orphan too. Edit files above the id floor are
+  exempt. An independent run under load found that such a file counted as a lost deletion, which no decision covered, so its dataset answered nothing for good.
 - Coordinators that lose commits without any node noticing change no history id, so nothing is marked.
 
 **Tests.** `OrphanedFilesTest`, `OrphanExportTest`, `OrphanCommandsIT`.

@@ -26,6 +26,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +89,31 @@ class LostDeletionTest {
             assertThatThrownBy(() ->
                             client.callNode(cluster.getNode("coordinator-0"), api -> api.runQuery(DATASET, ALL_ROWS)))
                     .hasMessageContaining("3 workers, such as");
+        });
+    }
+
+    /** The file stands for an attempt that reaches a worker between its adoption and its first comparison of files, and is never committed. */
+    @Test
+    void uncommittedEditOfTheNewHistoryIsNoLostEdit() {
+        scenario.runWithVersion(() -> {
+            SimulatedNode worker = cluster.getNode("worker-0");
+            scenario.forceRecovery(cluster.backUpLog(), List.of(worker.getName()));
+            long rowCount = scenario.submitDeletion("p3").deletedRowCount();
+            String name = scenario.listEdits().getFirst().fileName();
+            SimulatedNode holder = scenario.scripted
+                    .listHolders(cluster.getCommittedCatalog().requireBlob(name))
+                    .getFirst();
+            var files = worker.getMachine().getDisk().copyFiles();
+            String attemptName = name.substring(0, name.lastIndexOf('-')) + "-1";
+            files.put(attemptName, holder.getMachine().getDisk().copyFiles().get(name));
+            worker.getMachine().getDisk().replaceFiles(files);
+
+            cluster.startNode(worker);
+            scenario.scripted.adoptCluster(worker);
+            client.sleep(Duration.ofMinutes(2));
+
+            assertThat(countHits()).isEqualTo(2000 - rowCount);
+            assertThat(worker.getMachine().getDisk().getFiles()).doesNotContainKey(attemptName);
         });
     }
 

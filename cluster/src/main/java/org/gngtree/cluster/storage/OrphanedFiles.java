@@ -183,7 +183,7 @@ public final class OrphanedFiles {
 
     private void markUncommittedFiles(Catalog catalog, List<String> blobNames) {
         for (String name : blobNames) {
-            if (!isCommitted(catalog, name) && !isRecomputable(catalog, name)) {
+            if (!isCommitted(catalog, name) && !isRecomputable(catalog, name) && !isNewEdit(catalog, name)) {
                 markedNames.add(name);
                 if (BlobKind.ROWS.matchesName(name)) {
                     // A row file of format 1 has its ids there.
@@ -196,6 +196,15 @@ public final class OrphanedFiles {
                     "The catalog was restored or recovered, and lacks {} files of this node; they stay until 'gngtree orphan purge'",
                     listSizes().size());
         }
+    }
+
+    /**
+     * An edit can reach this node before its first comparison. The leader has raised the id floor above every epoch that this node has
+     * seen, so such a file is no {@link LostEdits lost edit}, and no decision would cover it.
+     */
+    private static boolean isNewEdit(Catalog catalog, String name) {
+        return BlobKind.EDIT.matchesName(name)
+                && BlobNames.getOwnerId(name) > catalog.findEpoch().computeIdFloor();
     }
 
     /** The rows of a build that {@code catalog} records are in its input, which the {@link GarbageCollector} checks before a deletion. */
