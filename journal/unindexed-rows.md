@@ -51,6 +51,10 @@ The tail must fit the workers' cache. Above that, a scan of the chunks would be 
 the problem. The query instead submits a build and replies 503, which clients retry. Imports submit none, so a program that never sets the field sees no version
 that it did not ask for. After a rollback, or a failed or cancelled build, the operator decides.
 
+A token that may only query triggers that build too. Requiring a stronger one was rejected: the examiners' queries would then fail until the night, although the
+rows are there because an authorized client imported them. A query cannot create the condition, and it chooses no parameter. The idempotency key is the version
+number, so all nodes together submit at most one build per version, and the next needs another full tail. The build retires an unpinned version, as any does.
+
 ## Measurements
 
 `benchmarks/measure-enrolment`, on `manifold` rows of 64 dimensions with two attributes. All nodes and the client shared three cores with other jobs, at a load of

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import org.gngtree.api.ExportSession;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,14 @@ class ExportTest {
             scenario.awaitErasure();
             scenario.restoreDataset("copy", export);
             scenario.checkRestored("copy", export);
+            ExportSession session = export.session();
+            var falsified = new DeletionScenario.Export(
+                    new ExportSession(session.id(), session.revision() + 1, session.rowCount(), session.partNames()),
+                    export.parts(),
+                    export.manifest());
+            assertThatThrownBy(() -> scenario.checkRestored("copy", falsified))
+                    .as("the check against the next revision")
+                    .isInstanceOf(AssertionError.class);
             List<ImportedFile> files = client.callWithRetries("files", api -> api.listFiles("copy"));
             assertThat(files)
                     .map(file -> file.name() + " " + file.firstId() + " " + file.deletedRowCount())

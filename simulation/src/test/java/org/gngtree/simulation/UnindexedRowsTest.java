@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -185,13 +186,9 @@ class UnindexedRowsTest {
         });
     }
 
-    /** Three workers with subtrees of 4 MiB hold 18 MiB of unindexed rows. */
     @Test
     void tooManyRowsQueueOneBuildButUndoNoRollback() {
-        ClusterSettings settings = ClusterSettings.createDefault(List.of("coordinator-0"), 3, 64 << 20);
-        ScriptedCluster scripted = new ScriptedCluster(
-                NodeFactory.PRODUCTION,
-                new ClusterShape(1, 3, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings));
+        ScriptedCluster scripted = createSmallCluster();
         Client caller = scripted.client;
         QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
         LongConsumer generator = rowCount -> caller.callWithRetries(
@@ -220,6 +217,42 @@ class UnindexedRowsTest {
                     .hasSize(2)
                     .allMatch(build -> build.seed() == 7 && build.leafSize() == 500);
         });
+    }
+
+    /** A token that may only query can send any number of such requests. */
+    @Test
+    void concurrentQueriesShareOneBuildAndDoNotRepeatACancelledOne() {
+        ScriptedCluster scripted = createSmallCluster();
+        Client caller = scripted.client;
+        QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
+        Consumer<ErrorCode> queryAllNodes = expectedCode -> scripted.cluster.getNodes().stream()
+                .flatMap(node -> Collections.nCopies(5, node).stream())
+                .map(node -> caller.startTask(() -> assertThatThrownBy(
+                                () -> caller.callNode(node, api -> api.runQuery(DATASET, query)))
+                        .hasFieldOrPropertyWithValue("code", expectedCode)))
+                .toList()
+                .forEach(CompletableFuture::join);
+        scripted.runUnchecked(() -> {
+            caller.callWithRetries(
+                    "generate",
+                    api -> api.generateDataset(
+                            DATASET, new GenerateRequest(15_000L, "duplicates", 1L, 256, null), "key"));
+
+            queryAllNodes.accept(ErrorCode.UNAVAILABLE);
+            assertThat(scripted.builds.listBuilds()).hasSize(1);
+            scripted.builds.cancelBuild(scripted.builds.listBuilds().getFirst().id());
+            queryAllNodes.accept(ErrorCode.CONFLICT);
+
+            assertThat(scripted.builds.listBuilds()).hasSize(1);
+        });
+    }
+
+    /** Three workers with subtrees of 4 MiB hold 18 MiB of unindexed rows. */
+    private static ScriptedCluster createSmallCluster() {
+        ClusterSettings settings = ClusterSettings.createDefault(List.of("coordinator-0"), 3, 64 << 20);
+        return new ScriptedCluster(
+                NodeFactory.PRODUCTION,
+                new ClusterShape(1, 3, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings));
     }
 
     private Answer runQuery(QueryRequest request) {

@@ -5,12 +5,19 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.gngtree.api.Candidate;
+import org.gngtree.api.CandidateList;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.Filter;
+import org.gngtree.api.GroupBy;
 import org.gngtree.api.UpdateRequest;
 import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
@@ -71,6 +78,57 @@ class UpdateTest {
             scenario.checkShardRepair();
             scenario.checkPersons("pinned-name", "p3");
         });
+    }
+
+    /** Each probe is a row, and so votes for that row's person. A rename within the version, one in the tail, and then their fold must move the votes. */
+    @Test
+    void candidateListsGroupAndFilterByTheNewValues() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("tail.csv", 1, row -> row < 30 ? "p1" : "new");
+            checkCandidates();
+            scenario.updatePerson("p1", "zoe", "renamed");
+            checkCandidates();
+            scenario.updatePerson("new", "p2", null);
+            scenario.deletePersons("p3");
+            checkCandidates();
+
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            checkCandidates();
+            scenario.awaitErasure();
+            checkCandidates();
+        });
+    }
+
+    private void checkCandidates() {
+        DeletionModel model = scenario.model;
+        long[] ids = Arrays.stream(model.listIds(scenario.revision, scenario.revision))
+                .filter(id -> id < 200 || id >= 2000)
+                .toArray();
+        float[][] probes =
+                Arrays.stream(ids).mapToObj(id -> model.getRow(id).vector()).toArray(float[][]::new);
+        for (List<String> persons : List.of(List.<String>of(), List.of("p1", "new"), List.of("p2", "zoe"))) {
+            for (String column : List.of("person", "label")) {
+                Map<Object, Integer> expected = Arrays.stream(ids)
+                        .mapToObj(id -> model.getValues(id, scenario.revision))
+                        .filter(values -> persons.isEmpty() || persons.contains(values.person()))
+                        .collect(Collectors.toMap(
+                                values -> column.equals("person") ? values.person() : values.label(),
+                                _ -> 1,
+                                Integer::sum));
+                CandidatesRequest request = CandidatesRequest.createBuilder(probes, GroupBy.fromColumn(column))
+                        .setK(1)
+                        .setMaxDistance(0.0)
+                        .setLimit(1000)
+                        .setFilter(persons.isEmpty() ? null : Filter.createIn("person", persons))
+                        .setIncludeUnindexed(true)
+                        .build();
+                CandidateList reply = client.callNode(client.drawNode(), api -> api.findCandidates(DATASET, request));
+
+                assertThat(reply.candidates().stream().collect(Collectors.toMap(Candidate::value, Candidate::score)))
+                        .isEqualTo(expected);
+            }
+        }
     }
 
     /** The deletion has matched its rows before the update, and must match them again. */
