@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildStatus;
@@ -105,7 +106,7 @@ final class DeletionCheck {
     }
 
     /** Reads the revision and the state of a deletion or an update. */
-    private static Deletion parseEdit(Operation operation) {
+    static Deletion parseEdit(Operation operation) {
         if (operation.request().type() != OperationType.UPDATE_ROWS) {
             return operation.parseReply(Deletion.class);
         }
@@ -132,6 +133,12 @@ final class DeletionCheck {
         long revision = Objects.requireNonNull(answer.revision());
         checkCondition(
                 revision >= findCompleteRevision(query), "revision " + revision + " lacks a complete deletion", query);
+        checkHits(query, revision, (condition, problem) -> checkCondition(condition, problem, query));
+    }
+
+    /** Compares the hits and the labels of {@code query} with a scan of the rows at {@code revision}, and passes each result to {@code verdicts}. */
+    void checkHits(Operation query, long revision, BiConsumer<Boolean, String> verdicts) {
+        Answer answer = query.parseReply(Answer.class);
         ReferenceScan scan = new ReferenceScan(query.parseBody(QueryRequest.class));
         RowBlock remaining = new RowBlock(dimension, 0);
         float[] values = DeletionPlan.ROWS.generateValues(dimension);
@@ -143,14 +150,13 @@ final class DeletionCheck {
             scan.addRows(new ScanBlock(remaining));
         }
         Optional<String> difference = scan.findDifference(answer);
-        checkCondition(difference.isEmpty(), difference.orElse(""), query);
-        checkCondition(
+        verdicts.accept(difference.isEmpty(), difference.orElse(""));
+        verdicts.accept(
                 Arrays.stream(answer.ids())
                         .mapToObj(id -> getLabel(id, revision))
                         .toList()
                         .equals(Objects.requireNonNullElse(answer.labels(), List.of())),
-                "the labels differ",
-                query);
+                "the labels differ");
     }
 
     private void checkRowRead(Operation read) {
@@ -178,7 +184,8 @@ final class DeletionCheck {
                 .filter(id -> !deletedRows.containsKey(id) || deletedRows.get(id).revision > revision);
     }
 
-    private DatasetRows selectRows(long revision) {
+    /** Returns the rows at {@code revision}. Call it after {@link #checkDeletions}. */
+    DatasetRows selectRows(long revision) {
         return new DatasetRows(
                 dimension,
                 streamIds(revision)

@@ -69,7 +69,9 @@ public final class HistoryChecker {
         files.checkRowReads(builds);
         files.countBuildsAfterRemovals(committedBuilds.values());
         new ScheduleCheck(history, report).checkSchedule(oracle);
-        new DeletionCheck(history, report).checkDeletions(oracle);
+        DeletionCheck deletions = new DeletionCheck(history, report);
+        deletions.checkDeletions(oracle);
+        new ExportCheck(history, deletions, report).checkExports(oracle);
 
         checkFiles(options.listings(), committedBuilds.keySet(), report);
         RevisionCheck revisions = new RevisionCheck(history, report);

@@ -29,6 +29,10 @@ public enum Property {
             "P3",
             "reads and builds apply exactly the deletions and corrections of their revision, and every complete one",
             30),
+    EXPORTED_ROWS(
+            "P5",
+            "an export has every committed edit, and its restore has exactly the rows, values and digest of its revision",
+            12),
     SCHEDULED_BUILDS("P5", "each due time has at most one build, which commits, and none is passed over", 1),
     DURABLE_BUILDS("P5", "an acknowledged build stays listed, and commits unless it is cancelled", 2),
     IDEMPOTENT_RETRIES("P5", "a repeated submission or import creates one build or session", 2),

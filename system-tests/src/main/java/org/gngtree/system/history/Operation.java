@@ -23,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param callId shared by all attempts of one request: retries, failovers and deliberate duplicates
  * @param status the HTTP status, or {@link #NO_REPLY}
- * @param reply the reply body; a JSON string if the body was not JSON
+ * @param reply the reply body; a JSON string if the body was not JSON, which for a file is in Base64
  * @param transportError why no reply arrived
  */
 public record Operation(

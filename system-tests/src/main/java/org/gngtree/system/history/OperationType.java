@@ -33,5 +33,16 @@ public enum OperationType {
     UPDATE_ROWS,
     BUILD_REMAINING_ROWS,
     QUERY_REMAINING_ROWS,
-    GET_REMAINING_ROW
+    GET_REMAINING_ROW,
+    BEGIN_EXPORT,
+    /** Downloads a part or the manifest. The reply is binary. */
+    DOWNLOAD_EXPORT_FILE,
+    END_EXPORT,
+    /** This and the following requests concern a copy of that dataset. */
+    BEGIN_RESTORE,
+    UPLOAD_RESTORE_PART,
+    COMMIT_RESTORE,
+    BUILD_RESTORED_ROWS,
+    QUERY_RESTORED_ROWS,
+    DELETE_RESTORED_DATASET
 }

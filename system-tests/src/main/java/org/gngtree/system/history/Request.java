@@ -6,7 +6,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * What a client sends.
  *
- * @param target the build id, version, row id or file id in {@code path}, or the index of a deletion, if any
+ * @param target the build id, version, row id or file id in {@code path}, the index of a deletion, or the id of a restored export, if any
+ * @param body JSON, or a binary node that is sent as its bytes
  * @param rows the rows that the request uploads or appends
  */
 public record Request(
@@ -21,5 +22,9 @@ public record Request(
     /** Returns this request with a type by which the checks of the main dataset ignore it. */
     public Request withType(OperationType newType) {
         return new Request(newType, method, path, target, idempotencyKey, body, rows);
+    }
+
+    public Request withTarget(long newTarget) {
+        return new Request(type, method, path, newTarget, idempotencyKey, body, rows);
     }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.Deletion;
@@ -77,10 +78,16 @@ final class DeletionClient {
     }
 
     private void buildVersion() throws InterruptedException {
+        buildVersion(client, requests, request -> request.withType(OperationType.BUILD_REMAINING_ROWS));
+    }
+
+    /** Submits a build and polls until it is final. {@code decorator} hides each request from the checks of the main dataset. */
+    static void buildVersion(RetryingClient client, Requests requests, UnaryOperator<Request> decorator)
+            throws InterruptedException {
         Request request = requests.submitBuild(new BuildRequest(1L, null, LEAF_SIZE));
         while (true) {
-            BuildStatus build = client.callUntilDecided(request.withType(OperationType.BUILD_REMAINING_ROWS))
-                    .parseRequiredReply(BuildStatus.class);
+            BuildStatus build =
+                    client.callUntilDecided(decorator.apply(request)).parseRequiredReply(BuildStatus.class);
             if (build.state().isFinal()) {
                 return;
             }

@@ -6,6 +6,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -81,12 +82,14 @@ public final class Recorder implements AutoCloseable {
         String transportError = null;
         long invokedMicros = getMicros();
         // HttpRequest.timeout ends at the reply headers, and a node can be paused in the middle of the body.
-        CompletableFuture<HttpResponse<String>> future =
-                httpClient.sendAsync(httpRequest, HttpResponse.BodyHandlers.ofString());
+        CompletableFuture<HttpResponse<byte[]>> future =
+                httpClient.sendAsync(httpRequest, HttpResponse.BodyHandlers.ofByteArray());
         try {
-            HttpResponse<String> response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            HttpResponse<byte[]> response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
             status = response.statusCode();
-            reply = parseReply(response.body());
+            reply = status == 200 && request.type() == OperationType.DOWNLOAD_EXPORT_FILE
+                    ? Operation.MAPPER.getNodeFactory().binaryNode(response.body())
+                    : parseReply(new String(response.body(), StandardCharsets.UTF_8));
         } catch (ExecutionException exception) {
             transportError = String.valueOf(exception.getCause());
         } catch (TimeoutException exception) {
@@ -116,7 +119,10 @@ public final class Recorder implements AutoCloseable {
             builder.header("Idempotency-Key", request.idempotencyKey());
         }
         HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.noBody();
-        if (request.body() != null) {
+        if (request.body() != null && request.body().isBinary()) {
+            builder.header("Content-Type", "application/octet-stream");
+            body = HttpRequest.BodyPublishers.ofByteArray(request.body().binaryValue());
+        } else if (request.body() != null) {
             builder.header("Content-Type", "application/json");
             body = HttpRequest.BodyPublishers.ofString(request.body().toString());
         } else if (request.type() == OperationType.UPLOAD_CHUNK) {

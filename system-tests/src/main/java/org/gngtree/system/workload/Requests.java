@@ -15,6 +15,7 @@ import org.gngtree.api.Filter;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
+import org.gngtree.api.PartDigests;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
@@ -115,6 +116,49 @@ public final class Requests {
 
     public Request getDeletion(long revision) {
         return createWithoutBody(OperationType.GET_DELETION, "GET", datasetPath + "/deletions/" + revision, revision);
+    }
+
+    public Request beginExport() {
+        return new Request(OperationType.BEGIN_EXPORT, "POST", datasetPath + "/exports", null, createKey(), null, null);
+    }
+
+    public Request getExportPart(long exportId, int partIndex) {
+        String path = datasetPath + "/exports/" + exportId + "/parts/" + partIndex;
+        return createWithoutBody(OperationType.DOWNLOAD_EXPORT_FILE, "GET", path, exportId);
+    }
+
+    public Request createExportManifest(long exportId, PartDigests digests) {
+        String path = datasetPath + "/exports/" + exportId + "/manifest";
+        return new Request(OperationType.DOWNLOAD_EXPORT_FILE, "POST", path, exportId, null, toJson(digests), null);
+    }
+
+    public Request endExport(long exportId) {
+        return createWithoutBody(OperationType.END_EXPORT, "DELETE", datasetPath + "/exports/" + exportId, exportId);
+    }
+
+    public Request beginRestore(byte[] manifest) {
+        return new Request(
+                OperationType.BEGIN_RESTORE,
+                "POST",
+                datasetPath + "/restores",
+                null,
+                createKey(),
+                toJson(manifest),
+                null);
+    }
+
+    public Request uploadRestorePart(long importId, int partIndex, byte[] part) {
+        String path = datasetPath + "/restores/" + importId + "/parts/" + partIndex;
+        return new Request(OperationType.UPLOAD_RESTORE_PART, "PUT", path, null, null, toJson(part), null);
+    }
+
+    public Request commitRestore(long importId, int partCount) {
+        String path = "/v1/imports/" + importId + "/commit?chunk_count=" + partCount;
+        return createWithoutBody(OperationType.COMMIT_RESTORE, "POST", path, null);
+    }
+
+    public Request deleteRestoredDataset() {
+        return new Request(OperationType.DELETE_RESTORED_DATASET, "DELETE", datasetPath, null, createKey(), null, null);
     }
 
     public Request listFiles() {

@@ -67,6 +67,11 @@ public final class Workload implements AutoCloseable {
         new DeletionClient(session).startClients();
     }
 
+    /** Adds a client that exports and restores the dataset of {@link #startDeletions}. */
+    public void startExports() {
+        new ExportClient(session).startClient();
+    }
+
     /** Lets every client finish its call or build, and then reads the final state. All faults must have ended. */
     public void stopClientsAndAudit() throws InterruptedException, TimeoutException {
         session.threads().requestStop();

@@ -153,6 +153,10 @@ final class Scenario {
         workload.startDeletions();
     }
 
+    void startExports() {
+        workload.startExports();
+    }
+
     /** Declares that the script corrupts or removes files, so that verify may report them. */
     void allowDamagedFiles() {
         allowDamagedFiles = true;
