@@ -24,3 +24,20 @@ division of an overloaded core as it was.
 transfers carry the [probe](busy-workers.md) for slow workers, which a lower priority would fail more often.
 
 **What remains.** Young collections pause a worker for 15 to 115 ms during a night, about once per 2 s. Among hundreds of workers, each step of a query meets such a pause.
+
+## Prints during a night
+
+**Problem.** With 10 million rows, a print every 4 s takes a fifth of a worker's core by extrapolation, and expensive searches have 15%. Prints would use up that share, and then wait behind the build at nice 19, together with every
+burst that exceeds one slice.
+
+Large batches now have a class of their own, with 40% of the cores at nice 3. Measured on one pinned one-core worker with AVX2, 5M `manifold` rows and a heap of 1,100 MiB. The load was a print of 500 probes every 4 s, which takes 1.0 to 1.5 s
+idle, 10 queries a second, and a burst of 10 every 3 s. The programs alternated, with two rebuilds each.
+
+| | Rebuild, s | Slowest print, s | Bursts: p50; p99, ms | Single kNN: p99, ms |
+|---|---|---|---|---|
+| In the expensive class | 23.0, 24.3 | 14.9, 13.1 | 303, 274; 1,007, 856 | 191, 263 |
+| **A class of their own** | 28.3, 24.2 | 3.2, 2.9 | 112, 104; 202, 229 | 84, 118 |
+
+The rebuild now pays for the prints while it runs; before, they ended after it. A larger share for the expensive class was not tried, because it would let large range queries slow a build too.
+
+**A wrong guess.** I expected the build's reservations to page out the serving codes at this ratio of rows to heap. The shard cache only grew, from 275 MB to its limit.

@@ -38,6 +38,11 @@ public interface Scheduler {
     /** Runs {@code task} on a new virtual thread. */
     void startThread(Runnable task);
 
+    /** Like {@link #startThread}, for one of few tasks that must not wait behind virtual threads, which are not preempted. */
+    default void startUrgentThread(Runnable task) {
+        startThread(task);
+    }
+
     /** Returns a future that completes after {@code delay}. Cancelling it releases the timer. */
     CompletableFuture<Void> startTimer(Duration delay);
 
@@ -61,6 +66,8 @@ public interface Scheduler {
         QUERY,
         /** Searches that have proved expensive, and the loading of shards for searches. */
         EXPENSIVE_QUERY,
+        /** The searches of large batches: a share of their own, at a priority between that of other searches and that of builds. */
+        BATCH_QUERY,
         /** Decoding manifests: normal priority, one thread per call, so that hung reads cannot block it. */
         MANIFEST,
         /** Validating uploaded rows and encoding uploaded labels: like {@link #MANIFEST}. */

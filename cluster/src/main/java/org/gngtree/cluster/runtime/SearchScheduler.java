@@ -38,6 +38,7 @@ public final class SearchScheduler {
     private final Scheduler scheduler;
     private final RunQueue cheapQueue;
     private final RunQueue expensiveQueue;
+    private final RunQueue batchQueue;
     private final AtomicLong jobCount = new AtomicLong();
 
     public SearchScheduler(Scheduler scheduler) {
@@ -45,6 +46,7 @@ public final class SearchScheduler {
         cheapQueue = new RunQueue(Scheduler.WorkClass.QUERY, scheduler.getCoreCount() + EXTRA_CHEAP_THREAD_COUNT);
         expensiveQueue = new RunQueue(
                 Scheduler.WorkClass.EXPENSIVE_QUERY, scheduler.getCoreCount() + EXTRA_EXPENSIVE_THREAD_COUNT);
+        batchQueue = new RunQueue(Scheduler.WorkClass.BATCH_QUERY, expensiveQueue.threadCount);
     }
 
     /**
@@ -67,10 +69,18 @@ public final class SearchScheduler {
                 "a worker has a backlog of over " + maxBacklog.toSeconds() + " s of searches; retry later");
     }
 
-    /** Returns an expensive job for the work that admitted jobs share. Its owner limits their backlog. */
+    /** Like {@link #admitJob}, for a part of a large batch. Those have a class of their own, so that they use up no share of other searches. */
+    public Job admitBatchJob(Duration maxBacklog) {
+        batchQueue.checkBacklog(maxBacklog);
+        Job job = admitJob(maxBacklog, /* isLikelyExpensive= */ true);
+        job.isBatch = true;
+        return job;
+    }
+
+    /** Returns a job for the work that large batches share. Its owner limits their backlog. */
     public Job createSharedJob() {
         Job job = new Job(Duration.ZERO, /* isAdmittedAsExpensive= */ true);
-        job.markExpensive();
+        job.isBatch = true;
         job.isShared = true;
         return job;
     }
@@ -89,7 +99,7 @@ public final class SearchScheduler {
         private volatile boolean isAdmittedAsExpensive;
         private volatile long progressEndNanoTime;
         private volatile boolean isCancelled;
-        private volatile boolean isKnownExpensive;
+        private volatile boolean isBatch;
         /** The past time of shared work does not predict its remaining time, so it adds nothing to the backlog. */
         private volatile boolean isShared;
 
@@ -106,11 +116,6 @@ public final class SearchScheduler {
             expectProgressWithin(STEP_TIMEOUT);
             selectQueue().addRun(run);
             return run.completion;
-        }
-
-        /** Skips the cheap class, in which each of the job's threads would otherwise delay small searches by a slice. */
-        public void markExpensive() {
-            isKnownExpensive = true;
         }
 
         /** Lets the job count as progressing for {@code timeout}, while it waits for something other than a thread. */
@@ -142,14 +147,17 @@ public final class SearchScheduler {
         /** Makes each future of {@link #startSteps} fail instead of running another step. */
         public void cancelSteps() {
             isCancelled = true;
-            for (RunQueue queue : List.of(cheapQueue, expensiveQueue)) {
+            for (RunQueue queue : List.of(cheapQueue, expensiveQueue, batchQueue)) {
                 queue.removeRuns(this)
                         .forEach(run -> run.completion.completeExceptionally(RequestContext.createDisconnectError()));
             }
         }
 
         private RunQueue selectQueue() {
-            return isKnownExpensive || cpuNanos.get() >= SLICE.toNanos() ? expensiveQueue : cheapQueue;
+            if (isBatch) {
+                return batchQueue;
+            }
+            return cpuNanos.get() >= SLICE.toNanos() ? expensiveQueue : cheapQueue;
         }
 
         private void checkReadmission() {

@@ -42,6 +42,13 @@ public final class Tasks {
         return scheduler.getNanoTime() - startNanoTime > duration.toNanos();
     }
 
+    /** Like {@link #forkTask}, with {@link Scheduler#startUrgentThread}. */
+    public <T> CompletableFuture<T> forkUrgentTask(Supplier<T> task) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        scheduler.startUrgentThread(() -> completeFrom(future, task));
+        return future;
+    }
+
     /** Runs {@code task} on a new thread. */
     public <T> CompletableFuture<T> forkTask(Supplier<T> task) {
         CompletableFuture<T> future = new CompletableFuture<>();

@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The production scheduler: the system clock, virtual threads and one platform thread pool per work class. An exception
@@ -34,6 +35,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     private static final double EXPENSIVE_QUERY_SHARE = 0.15;
 
+    /** A print every 4 s takes a fifth of a core with 10 million rows. See journal/night-latency.md. */
+    private static final double BATCH_QUERY_SHARE = 0.4;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final int coreCount;
@@ -44,7 +48,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final BackgroundReservation backgroundReservation;
     private final QueryPool queryPool;
     private final QueryPool expensiveQueryPool;
+    private final QueryPool batchQueryPool;
     private final QueryPool mergePool;
+    private final ExecutorService urgentPool = Executors.newCachedThreadPool(createThreadFactory("urgent"));
     private final ExecutorService diskPool =
             Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
     private final ExecutorService sourcePool =
@@ -61,10 +67,14 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     SystemScheduler(int coreCount) {
         this.coreCount = coreCount;
         backgroundReservation = new BackgroundReservation(coreCount, ThreadPriority::sampleBackgroundUsage);
-        queryPool = new QueryPool("query", new ProcessorReservation(QUERY_SHARE * coreCount, System::nanoTime));
+        queryPool = new QueryPool("query", new ProcessorReservation(QUERY_SHARE * coreCount, System::nanoTime), null);
         expensiveQueryPool = new QueryPool(
-                "expensive", new ProcessorReservation(EXPENSIVE_QUERY_SHARE * coreCount, System::nanoTime));
-        mergePool = new QueryPool("merge", expensiveQueryPool.reservation);
+                "expensive", new ProcessorReservation(EXPENSIVE_QUERY_SHARE * coreCount, System::nanoTime), null);
+        batchQueryPool = new QueryPool(
+                "batch",
+                new ProcessorReservation(BATCH_QUERY_SHARE * coreCount, System::nanoTime),
+                ThreadPriority::lowerToBatchQuery);
+        mergePool = new QueryPool("merge", expensiveQueryPool.reservation, null);
         // The extra thread computes while another waits for a direct read or write.
         backgroundPool = Executors.newFixedThreadPool(
                 coreCount + 1, createLowPriorityFactory("background", ThreadPriority::lowerToBackground));
@@ -114,6 +124,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public void startUrgentThread(Runnable task) {
+        urgentPool.execute(task);
+    }
+
+    @Override
     public CompletableFuture<Void> startTimer(Duration delay) {
         CompletableFuture<Void> expiry = new CompletableFuture<>();
         Future<?> scheduled =
@@ -136,6 +151,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         return switch (workClass) {
             case QUERY -> queryPool.submitWork(work);
             case EXPENSIVE_QUERY -> expensiveQueryPool.submitWork(work);
+            case BATCH_QUERY -> batchQueryPool.submitWork(work);
             case MERGE -> mergePool.submitWork(work);
             case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
             case CATALOG, MANIFEST, UPLOAD -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), catalogPool);
@@ -155,7 +171,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     public void close() {
         queryPool.close();
         expensiveQueryPool.close();
+        batchQueryPool.close();
         mergePool.close();
+        urgentPool.shutdownNow();
         diskPool.close();
         catalogPool.close();
         backgroundPool.close();
@@ -180,11 +198,18 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         private final ProcessorReservation reservation;
         private final ExecutorService reservedThreads;
         private final ExecutorService excessThreads;
+        private final boolean hasNormalPriority;
 
-        QueryPool(String name, ProcessorReservation reservation) {
+        /** {@code priorityChange} applies within the reservation; null keeps the normal priority. */
+        QueryPool(String name, ProcessorReservation reservation, @Nullable Runnable priorityChange) {
+            hasNormalPriority = priorityChange == null;
             int threadCount = coreCount + EXTRA_QUERY_THREAD_COUNT;
             this.reservation = reservation;
-            reservedThreads = Executors.newFixedThreadPool(threadCount, createThreadFactory(name));
+            reservedThreads = Executors.newFixedThreadPool(
+                    threadCount,
+                    priorityChange == null
+                            ? createThreadFactory(name)
+                            : createLowPriorityFactory(name, priorityChange));
             excessThreads = Executors.newFixedThreadPool(
                     threadCount, createLowPriorityFactory("excess-" + name, ThreadPriority::lowerToExcessQuery));
         }
@@ -200,9 +225,10 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
                     backgroundReservation.chargeSearchNanos(cpuNanos);
                 }
             };
-            return reservation.hasCredit() && backgroundReservation.isSatisfied()
+            boolean isReserved = reservation.hasCredit() && backgroundReservation.isSatisfied();
+            return isReserved && hasNormalPriority
                     ? CompletableFuture.supplyAsync(() -> Outcome.capture(chargedWork), reservedThreads)
-                    : submitAtLowPriority(excessThreads, chargedWork);
+                    : submitAtLowPriority(isReserved ? reservedThreads : excessThreads, chargedWork);
         }
 
         @Override

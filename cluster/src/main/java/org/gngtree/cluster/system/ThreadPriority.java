@@ -27,6 +27,9 @@ public final class ThreadPriority {
     /** At most a fifth of the normal weight: messages and reserved queries preempt a build, but a flood of them does not stop it. */
     static final int BACKGROUND_NICE_VALUE = 7 + NICE_OFFSET;
 
+    /** Half of the normal weight, so that small queries precede prints. */
+    static final int BATCH_QUERY_NICE_VALUE = 3;
+
     /** A quarter of the weight of a build thread, because more search threads run at the same time. */
     static final int EXCESS_QUERY_NICE_VALUE = 13 + NICE_OFFSET;
 
@@ -71,6 +74,11 @@ public final class ThreadPriority {
     /** Like {@link #lowerToBackground}, for searches beyond their share. */
     static void lowerToExcessQuery() {
         setNiceValue(CALLER, EXCESS_QUERY_NICE_VALUE);
+    }
+
+    /** Like {@link #lowerToBackground}, for large batches within their share. */
+    static void lowerToBatchQuery() {
+        setNiceValue(CALLER, BATCH_QUERY_NICE_VALUE);
     }
 
     /** Samples the threads of builds, of bulk transfers and of the compiler. */

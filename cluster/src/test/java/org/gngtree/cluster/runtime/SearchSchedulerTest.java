@@ -38,6 +38,18 @@ class SearchSchedulerTest {
     }
 
     @Test
+    void largeBatchHasItsOwnClassAndBacklog() {
+        for (int index = 0; index < 3; index++) {
+            searches.admitBatchJob(MAX_BACKLOG).startSteps(createSteps(ENDLESS));
+        }
+        assertThat(scheduler.runNextWork()).isEqualTo(Scheduler.WorkClass.BATCH_QUERY);
+        scheduler.advanceTime(MAX_BACKLOG.plusMillis(1));
+
+        assertThatThrownBy(() -> searches.admitBatchJob(MAX_BACKLOG)).hasMessageContaining("backlog");
+        assertThat(searches.admitJob(MAX_BACKLOG, true).isProgressing()).isTrue();
+    }
+
+    @Test
     void cheapJobWaitsOnlyForTheRunningSlicesOfExpensiveOnes() {
         startJobs(50, ENDLESS);
         runSlices(100);

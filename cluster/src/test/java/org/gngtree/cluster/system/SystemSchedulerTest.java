@@ -52,6 +52,8 @@ class SystemSchedulerTest {
                 .isEqualTo(ThreadPriority.BACKGROUND_NICE_VALUE);
         assertThat(scheduler.runWork(WorkClass.QUERY, SystemSchedulerTest::readNiceValue))
                 .isEqualTo(processNiceValue);
+        assertThat(scheduler.runWork(WorkClass.BATCH_QUERY, SystemSchedulerTest::readNiceValue))
+                .isEqualTo(Math.max(processNiceValue, ThreadPriority.BATCH_QUERY_NICE_VALUE));
         assertThat(readNiceValue()).isEqualTo(processNiceValue);
     }
 

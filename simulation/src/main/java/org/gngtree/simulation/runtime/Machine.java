@@ -117,7 +117,7 @@ public final class Machine {
     long drawWorkNanos(Scheduler.WorkClass workClass) {
         SimulationRandom random = loop.getRandom();
         return switch (workClass) {
-            case QUERY, EXPENSIVE_QUERY, MANIFEST, MERGE ->
+            case QUERY, EXPENSIVE_QUERY, BATCH_QUERY, MANIFEST, MERGE ->
                 random.drawDelay(hardware.workNanos() / 10 * searchSlowdown);
             case BACKGROUND, SOURCE, SCRUB -> random.drawDelay(hardware.workNanos() * backgroundSlowdown);
             case DISK, UPLOAD -> random.drawDelay(hardware.diskNanos() * diskSlowdown);

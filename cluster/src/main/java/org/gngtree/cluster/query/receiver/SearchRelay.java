@@ -43,7 +43,10 @@ final class SearchRelay {
     }
 
     void registerHandler() {
-        node.rpc().registerHandler(SearchMethods.RELAY, this::relayRequest);
+        // A query waits for the slowest of its relays, so they must not share a carrier thread with builds.
+        node.rpc()
+                .registerAsyncHandler(
+                        SearchMethods.RELAY, request -> node.tasks().forkUrgentTask(() -> relayRequest(request)));
         node.rpc().registerAsyncHandler(SearchMethods.CHECK_RELAY, runningRequests::checkProgress);
         node.rpc().registerAsyncHandler(SearchMethods.CANCEL_RELAY, runningRequests::cancelRequest);
     }

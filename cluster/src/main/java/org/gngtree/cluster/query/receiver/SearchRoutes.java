@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.api.QueryPlan;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
@@ -30,11 +32,14 @@ final class SearchRoutes {
     /** A relay hedges its own calls first, and a duplicate repeats the work of a whole group. */
     private static final HedgePolicy RELAY_HEDGE = new HedgePolicy(Duration.ofMillis(350), 4, Duration.ofMillis(450));
 
+    private static final int MAX_REMEMBERED_BUILD_COUNT = 16;
+
     private final NodeContext node;
     private final InputRows inputRows;
     private final WorkerLatencies workerLatencies;
     private final WorkerLatencies relayLatencies;
     private final RecentCatalogs recentCatalogs;
+    private final Map<BuildKey, FirstReplicas> firstReplicasByBuild = new ConcurrentHashMap<>();
     private volatile @Nullable CachedGroups cachedGroups;
 
     SearchRoutes(NodeContext node, InputRows inputRows) {
@@ -51,6 +56,13 @@ final class SearchRoutes {
 
     RecentCatalogs getRecentCatalogs() {
         return recentCatalogs;
+    }
+
+    FirstReplicas getFirstReplicas(BuildKey build) {
+        if (firstReplicasByBuild.size() > MAX_REMEMBERED_BUILD_COUNT) {
+            firstReplicasByBuild.clear();
+        }
+        return firstReplicasByBuild.computeIfAbsent(build, _ -> new FirstReplicas());
     }
 
     WorkerLatencies getWorkerLatencies() {

@@ -51,6 +51,8 @@ final class ShardQueryDispatcher {
 
     private static final int MIN_CONCURRENT_CALL_COUNT = 8;
 
+    private static final BitSet NO_SHARDS = new BitSet();
+
     private final NodeContext node;
     private final SearchRoutes routes;
     private final Catalog catalog;
@@ -138,9 +140,11 @@ final class ShardQueryDispatcher {
         routes.getRecentCatalogs().recordCatalog(build, catalog);
         RelayGroups groups = routes.getRelayGroups(catalog);
         Map<Integer, List<Target>> targetsByGroup = new TreeMap<>();
+        IntFunction<String> workerLookup = createWorkerLookup();
         for (Target target : targets) {
+            String worker = target.replicaIndex == 0 ? workerLookup.apply(target.shard) : getPreferredWorker(target);
             targetsByGroup
-                    .computeIfAbsent(groups.getGroupIndex(getPreferredWorker(target)), _ -> new ArrayList<>())
+                    .computeIfAbsent(groups.getGroupIndex(worker), _ -> new ArrayList<>())
                     .add(target);
         }
         Scatter<Integer, Reply> scatter = createInteractiveScatter(
@@ -318,9 +322,17 @@ final class ShardQueryDispatcher {
         return targets;
     }
 
+    private IntFunction<String> createWorkerLookup() {
+        return routes.getFirstReplicas(build)
+                .createLookup(this::getReplicas, replicas -> routes.orderReplicas(replicas, 0));
+    }
+
+    private List<String> getReplicas(int shard) {
+        return IndexBlobs.requireIndexBlob(catalog, build, shard).replicas();
+    }
+
     private List<String> orderReplicas(Target target) {
-        return routes.orderReplicas(
-                IndexBlobs.requireIndexBlob(catalog, build, target.shard).replicas(), target.replicaIndex);
+        return routes.orderReplicas(getReplicas(target.shard), target.replicaIndex);
     }
 
     /** Returns an empty name for a shard without replicas, whose search then fails with its own message. */
@@ -335,17 +347,16 @@ final class ShardQueryDispatcher {
             List<Target> targets,
             List<ShardQuery> shardQueries,
             Function<SearchRequest, CompletableFuture<SearchReply>> sender) {
+        Map<Integer, BitSet> shardsByReplica = new TreeMap<>();
+        targets.forEach(target -> shardsByReplica
+                .computeIfAbsent(target.replicaIndex, _ -> new BitSet())
+                .set(target.shard));
         List<Integer> queryIndexes = new ArrayList<>();
         List<ShardQuery> sentQueries = new ArrayList<>();
         for (int index = 0; index < shardQueries.size(); index++) {
             ShardQuery shardQuery = shardQueries.get(index);
-            BitSet shards = new BitSet();
-            for (Target target : targets) {
-                if (target.replicaIndex == shardQuery.replicaIndex()
-                        && shardQuery.shards().get(target.shard)) {
-                    shards.set(target.shard);
-                }
-            }
+            BitSet shards = intersectShards(
+                    shardQuery.shards(), shardsByReplica.getOrDefault(shardQuery.replicaIndex(), NO_SHARDS));
             if (!shards.isEmpty()) {
                 queryIndexes.add(index);
                 sentQueries.add(shardQuery.withShards(shards));
@@ -379,6 +390,15 @@ final class ShardQueryDispatcher {
                     }
                     return new Reply(parts, deferredRows, reply.workerNanos());
                 });
+    }
+
+    private static BitSet intersectShards(BitSet queryShards, BitSet callShards) {
+        if (!queryShards.intersects(callShards)) {
+            return NO_SHARDS;
+        }
+        BitSet shards = (BitSet) callShards.clone();
+        shards.and(queryShards);
+        return shards;
     }
 
     /** The result of the shard query at {@code queryIndex} from one worker or relay, for the shards that {@code shardQuery} names. */

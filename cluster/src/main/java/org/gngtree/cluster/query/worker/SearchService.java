@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query.worker;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -111,14 +112,14 @@ public final class SearchService {
             // This refuses the few seeds too, so a refused batch has cost little.
             batchQueue.checkBacklog();
         }
-        SearchScheduler.Job job = node.searchScheduler()
-                .admitJob(
-                        ReplyAdmission.getMaxBacklog(purpose),
-                        !isInteractive || request.shardQueries().size() > 1);
         boolean isLargeBatch = isPartOfLargeBatch && request.shardQueries().size() >= MIN_SHARING_QUERY_COUNT;
-        if (isLargeBatch) {
-            job.markExpensive();
-        }
+        Duration maxBacklog = ReplyAdmission.getMaxBacklog(purpose);
+        SearchScheduler.Job job = isLargeBatch
+                ? node.searchScheduler().admitBatchJob(maxBacklog)
+                : node.searchScheduler()
+                        .admitJob(
+                                maxBacklog,
+                                !isInteractive || request.shardQueries().size() > 1);
         int coreCount = node.scheduler().getCoreCount();
         // The large batches divide the threads, because a scan decodes its codes once for all its queries.
         int maxScanCount =
