@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.DatasetStatus;
@@ -155,10 +156,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
         finishMeasurement();
 
         printProgress("comparing " + checkCount + " distinct queries with a full scan");
-        Map<Long, Long> rowCounts = new LinkedHashMap<>();
-        for (DatasetStatus listing : List.of(status, api.getDataset(status.name()))) {
-            listing.versions().forEach(version -> rowCounts.put(version.version(), version.rowCount()));
-        }
+        Map<Long, Long> rowCounts = collectRowCounts(api, status);
         AnswerCheck answerCheck =
                 AnswerCheck.checkAnswers(api, status.name(), rowCounts, cache, windows, outcomes, checkCount);
         saveCache(cache);
@@ -203,5 +201,25 @@ abstract class BenchmarkCommand implements Callable<Integer> {
 
     static void printProgress(String message) {
         System.err.println(Instant.ofEpochMilli(System.currentTimeMillis()) + " " + message);
+    }
+
+    /** Returns the row count of each version since {@code initialStatus}, including those that are retired by now. */
+    private static Map<Long, Long> collectRowCounts(ClusterApi api, DatasetStatus initialStatus) {
+        Map<Long, Long> rowCounts = new LinkedHashMap<>();
+        long initialVersion = initialStatus.versions().stream()
+                .mapToLong(DatasetStatus.Version::version)
+                .max()
+                .orElse(0);
+        for (BuildStatus build : api.listBuilds()) {
+            if (build.dataset().equals(initialStatus.name())
+                    && build.version() != null
+                    && build.version() > initialVersion) {
+                rowCounts.put(build.version(), build.rowCount());
+            }
+        }
+        for (DatasetStatus listing : List.of(initialStatus, api.getDataset(initialStatus.name()))) {
+            listing.versions().forEach(version -> rowCounts.put(version.version(), version.rowCount()));
+        }
+        return rowCounts;
     }
 }
