@@ -44,6 +44,7 @@ class StoredReleaseIT {
     @TempDir
     Path directory;
 
+    private final StoredGallery.ApiCommands apiCommands = this::runApiCommand;
     private String endpoints;
 
     static Stream<Path> listArchives() throws IOException {
@@ -57,6 +58,9 @@ class StoredReleaseIT {
         unpackArchive(archive);
 
         checkLocalIndex();
+        if (StoredGallery.isStoredIn(directory)) {
+            new StoredGallery(directory).checkLocalIndex();
+        }
     }
 
     @ParameterizedTest
@@ -129,13 +133,23 @@ class StoredReleaseIT {
                             .map(JsonNode::asString)
                             .toList());
 
-            assertThat(fetchJson("dataset", "list").findValuesAsString("name"))
+            assertThat(fetchJson("dataset", "list")
+                            .get("datasets")
+                            .valueStream()
+                            .map(dataset -> dataset.get("name").asString()))
+                    .filteredOn(name -> !name.endsWith("-gallery"))
                     .containsExactlyInAnyOrder("in-snapshot", "in-snapshot-scheduled", "in-log", "in-log-scheduled");
             checkDataset("in-snapshot");
             checkDataset("in-log");
+            if (StoredGallery.isStoredIn(directory)) {
+                new StoredGallery(directory).checkCluster(apiCommands);
+            }
             waitUntil("no shard file remains", () -> !hasFile("-shard-", BLOB_DIRECTORIES));
         } finally {
             launcher.runCommand("cluster", "stop", "--directory", cluster);
+        }
+        if (StoredGallery.isStoredIn(directory)) {
+            new StoredGallery(directory).checkBackup(launcher);
         }
     }
 
@@ -261,9 +275,7 @@ class StoredReleaseIT {
     }
 
     private JsonNode fetchJson(Object... arguments) {
-        return runApiCommand(
-                        Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray())
-                .parseJson();
+        return apiCommands.fetchJson(arguments);
     }
 
     private CommandResult runApiCommand(Object... arguments) {
