@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.BuildSources;
@@ -13,8 +15,10 @@ import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.SimulatedDisk;
+import org.gngtree.simulation.runtime.SimulatedFile;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A build replaces the row files of few live workers, however many are late. */
 class ReplacementLimitTest {
@@ -49,13 +53,46 @@ class ReplacementLimitTest {
     }
 
     @Test
-    @ExpectedToFail("K400: connection timeouts replace the row files of any number of live workers")
     void temporaryConnectionTimeoutsReplaceAtMostTwoLiveHolders() {
         scenario.runChecks(
                 ExecutionPlan.RowFiles.ON_BUILDER,
                 () -> assertThat(listReplacedHolders(
                                 ShardLayout.SaveShardLayout.class, this::interruptWorkerConnections))
                         .hasSizeLessThanOrEqualTo(2));
+    }
+
+    @Test
+    void temporaryConnectionTimeoutsOfAFirstBuildSortNoChunkAgain() {
+        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
+            // A worker with one core writes each sorted run to a scratch file.
+            int usualCount = countFilesCreatedAfterThePass(() -> {});
+
+            assertThat(countFilesCreatedAfterThePass(this::interruptWorkerConnections))
+                    .isLessThan(usualCount * 5 / 4);
+        });
+    }
+
+    private int countFilesCreatedAfterThePass(Runnable fault) {
+        AtomicInteger fileCount = new AtomicInteger();
+        AtomicBoolean hasPassEnded = new AtomicBoolean();
+        cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+                if (committed && command instanceof ShardLayout.SaveShardLayout && !hasPassEnded.getAndSet(true)) {
+                    fileCount.set(0);
+                    fault.run();
+                }
+            }
+
+            @Override
+            public void observeDiskOperation(
+                    SimulatedNode node, SimulatedDisk.Operation operation, String name, @Nullable SimulatedFile file) {
+                fileCount.addAndGet(operation == SimulatedDisk.Operation.CREATE ? 1 : 0);
+            }
+        });
+        scenario.scripted.importer.uploadDistinctRows(15);
+        scenario.buildVersion(ExecutionPlan.RowFiles.NONE);
+        return fileCount.get();
     }
 
     /** Blocks the packets between workers for 7 s. Their heartbeats continue. */

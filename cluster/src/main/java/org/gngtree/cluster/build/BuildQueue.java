@@ -131,12 +131,8 @@ public final class BuildQueue {
             ProgressReporter progress = new ProgressReporter(node, leadership, services.recorder, build);
             AtomicBoolean isRunning = new AtomicBoolean(true);
             progress.startReporting(isRunning::get);
-            try {
-                retryBuild(
-                        build.id(),
-                        new BuildRun(services, leadership, workspace, job, progress),
-                        progress,
-                        Workspaces.countCompactions(catalog, build.id()));
+            try (BuildRun run = new BuildRun(services, leadership, workspace, job, progress)) {
+                retryBuild(build.id(), run, progress, Workspaces.countCompactions(catalog, build.id()));
             } finally {
                 isRunning.set(false);
             }

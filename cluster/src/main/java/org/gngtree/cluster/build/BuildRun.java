@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * The steps of one build on one leader. {@link #advanceToCommit} may throw at any point and be called again; it then
  * continues from the results that it has. A new leader starts from the last checkpoint.
  */
-final class BuildRun {
+final class BuildRun implements AutoCloseable {
     private final BuildServices services;
     private final NodeContext node;
     private final Leadership leadership;
@@ -82,6 +82,11 @@ final class BuildRun {
             buildVersion();
         }
         activateVersion();
+    }
+
+    @Override
+    public void close() {
+        pass.close();
     }
 
     private void buildVersion() {

@@ -1,13 +1,18 @@
 package org.gngtree.cluster.build;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.gngtree.cluster.build.publish.CodebookStore;
 import org.gngtree.cluster.build.publish.ShardBuilder;
 import org.gngtree.cluster.build.shuffle.Shuffle;
+import org.gngtree.cluster.build.source.HolderReport;
 import org.gngtree.cluster.build.source.SourceChooser;
 import org.gngtree.cluster.build.source.SourceFiles;
+import org.gngtree.cluster.build.source.SourcePlanner;
 import org.gngtree.cluster.build.train.CheckpointStore;
 import org.gngtree.cluster.build.train.LevelTrainer;
 import org.gngtree.cluster.build.workspace.Workspaces;
+import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
@@ -34,6 +39,7 @@ public final class BuildServices {
     final ShardBuilder shardBuilder;
     final BuildRecorder recorder;
     final BuildProfiler profiler;
+    private final List<SourcePlanner> sourcePlanners = new CopyOnWriteArrayList<>();
 
     public BuildServices(
             SourceFiles files,
@@ -66,6 +72,21 @@ public final class BuildServices {
                 shuffle,
                 recorder,
                 versionLoader);
+    }
+
+    /** Passes the reports to {@code planner} until it is removed. The builds of two terms can overlap. */
+    void addSourcePlanner(SourcePlanner planner) {
+        sourcePlanners.add(planner);
+    }
+
+    void removeSourcePlanner(SourcePlanner planner) {
+        sourcePlanners.remove(planner);
+    }
+
+    /** Serves {@link HolderReport#METHOD}. */
+    public long handleHolderReport(Leadership leadership, HolderReport report) {
+        sourcePlanners.forEach(planner -> planner.handleReport(report));
+        return leadership.getCatalog().revision();
     }
 
     /** Frees the memory and the scratch files of builds that have ended. */

@@ -1,6 +1,5 @@
 package org.gngtree.cluster.build;
 
-import java.time.Duration;
 import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -11,22 +10,19 @@ import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.core.tree.Level;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's pass over the rows of one build, which it repeats whenever row files are replaced by chunks. The workers remember the
  * partitions that they have read, so a repetition reads only the replacements.
  */
-final class InputPass {
-    private static final Duration REPLACEMENT_WINDOW = Duration.ofSeconds(8);
-
+final class InputPass implements AutoCloseable {
     private final BuildServices services;
     private final Leadership leadership;
     private final Workspace workspace;
     private final BuildJob job;
     private final SourcePlanner planner;
     private int seenGeneration = BuildSources.NO_GENERATION;
-    private @Nullable Long lossNanoTime;
+    private int levelCount;
 
     InputPass(BuildServices services, Leadership leadership, Workspace workspace, BuildJob job) {
         this.services = services;
@@ -39,27 +35,33 @@ final class InputPass {
                 services.sourceChooser,
                 workspace.getRowSources(),
                 job.key().id());
+        services.addSourcePlanner(planner);
     }
 
-    /** Reacts to the row files that builders have replaced since the last call. */
+    @Override
+    public void close() {
+        services.removeSourcePlanner(planner);
+    }
+
+    /** Starts the scan for the row files that have been replaced since the pass or the last call. */
     void monitorLosses() {
         int generation = planner.findGeneration();
         if (generation > seenGeneration) {
             seenGeneration = generation;
-            lossNanoTime = services.node.scheduler().getNanoTime();
+            services.shuffle.startScans(
+                    job.withSources(generation, leadership.getCatalog().revision()), levelCount);
         }
-        planner.startSettling();
     }
 
     /** Returns whether builders may be waiting for the scan of the chunks, for which their duplicates would wait too. */
     boolean isReplacingRowFiles() {
-        return lossNanoTime != null && !services.node.tasks().hasElapsed(lossNanoTime, REPLACEMENT_WINDOW);
+        return planner.isScanning();
     }
 
     /** Returns the result of a pass through {@code levels} in the latest generation. */
     Result assignRows(List<Level> levels) {
         while (true) {
-            int generation = planner.settleGeneration();
+            int generation = planner.awaitGeneration();
             BuildJob sourcedJob =
                     job.withSources(generation, leadership.getCatalog().revision());
             try {
@@ -70,6 +72,7 @@ final class InputPass {
                 if (matchesInput
                         || !planner.replaceAllRowFiles(generation, "their rows differ from the imported ones")) {
                     seenGeneration = generation;
+                    levelCount = levels.size();
                     return new Result(sourcedJob, assignment);
                 }
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the row files differ from the imported rows");

@@ -3,10 +3,11 @@ package org.gngtree.cluster.catalog;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildState;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The version whose row files a running build reads. Its files outlive its retirement until that build ends.
@@ -38,6 +39,15 @@ public record BuildSources(BuildKey version, Blob manifest, List<String> holders
         return shards;
     }
 
+    /** Returns the shards whose row files the latest generation reads from a worker that matches {@code isSelected}. */
+    public List<Integer> listUsedShards(Predicate<String> isSelected) {
+        BitSet lostShards = findLostShards(findGeneration());
+        return IntStream.range(0, holders.size())
+                .filter(shardIndex -> !lostShards.get(shardIndex) && isSelected.test(holders.get(shardIndex)))
+                .boxed()
+                .toList();
+    }
+
     /** Records the sources of a running build. A later leader keeps the first choice. */
     public record ChooseSources(long buildId, BuildSources sources) implements Command {
         @Override
@@ -50,20 +60,13 @@ public record BuildSources(BuildKey version, Blob manifest, List<String> holders
         }
     }
 
-    /**
-     * Starts a generation in which the rows of {@code shardIndexes} come from the chunks, unless they all do already.
-     *
-     * @param expectedGeneration if not null, the command has no effect in any other generation
-     */
-    public record ReplaceRowFiles(
-            long buildId,
-            List<Integer> shardIndexes,
-            @Nullable Integer expectedGeneration) implements Command {
+    /** Starts a generation in which the rows of {@code shardIndexes} come from the chunks, unless they all do already. */
+    public record ReplaceRowFiles(long buildId, List<Integer> shardIndexes) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Build build = editor.getBase().requireBuild(buildId);
             BuildSources sources = build.sources();
-            if (sources == null || (expectedGeneration != null && expectedGeneration != sources.findGeneration())) {
+            if (sources == null) {
                 return 0;
             }
             BitSet lostShards = sources.findLostShards(sources.findGeneration());

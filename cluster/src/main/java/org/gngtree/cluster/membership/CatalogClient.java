@@ -373,7 +373,7 @@ public final class CatalogClient {
             relay.followReferral(reply.referral());
             return synchronize(linearizable, null, null);
         }
-        speeds.applyReply(reply.slowNodes(), reply.startingNodes());
+        speeds.applyReply(reply.slowNodes(), reply.slowSearchNodes(), reply.startingNodes());
         timedOutNodes = reply.timedOutNodes();
         lowSpaceNodes = reply.lowSpaceNodes();
         silenceNanos = Objects.requireNonNullElse(reply.silenceNanos(), silenceNanos);

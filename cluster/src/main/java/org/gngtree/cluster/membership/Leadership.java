@@ -184,6 +184,7 @@ public final class Leadership {
                 transferId,
                 timedOutNodes,
                 speedTracker.addReport(request.speedReport(), getCatalog(), timedOutNodes),
+                speedTracker.getSlowSearchNodes(),
                 speedTracker.listStartingNodes(getCatalog(), timedOutNodes),
                 failureDetector.getLowSpaceNodes(),
                 heartbeat != null && isCoordinator(heartbeat.node())

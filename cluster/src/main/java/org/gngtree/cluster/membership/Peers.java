@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
@@ -29,6 +30,7 @@ public final class Peers implements NodeCaller {
     private final Rpc rpc;
     private final CatalogClient catalogClient;
     private final Map<String, Long> failureNanoTimes = new ConcurrentHashMap<>();
+    private final Map<String, Long> replyNanoTimes = new ConcurrentHashMap<>();
 
     public Peers(Scheduler scheduler, Rpc rpc, CatalogClient catalogClient) {
         this.scheduler = scheduler;
@@ -49,7 +51,7 @@ public final class Peers implements NodeCaller {
         try {
             NodeDescriptor descriptor = member.descriptor();
             R reply = rpc.callNode(descriptor, method, request, () -> isDown(descriptor));
-            failureNanoTimes.remove(node);
+            recordReply(node);
             return reply;
         } catch (ApiException error) {
             throw recordFailure(node, error);
@@ -67,9 +69,20 @@ public final class Peers implements NodeCaller {
             if (error != null) {
                 throw recordFailure(node, Tasks.toApiException(error));
             }
-            failureNanoTimes.remove(node);
+            recordReply(node);
             return reply;
         });
+    }
+
+    private void recordReply(String node) {
+        failureNanoTimes.remove(node);
+        replyNanoTimes.put(node, scheduler.getNanoTime());
+    }
+
+    @Override
+    public boolean hasRepliedWithin(String node, Duration duration) {
+        Long replyNanoTime = replyNanoTimes.get(node);
+        return replyNanoTime != null && scheduler.getNanoTime() - replyNanoTime < duration.toNanos();
     }
 
     /** A node that was removed or has moved has no heartbeat timeout. */
@@ -112,6 +125,10 @@ public final class Peers implements NodeCaller {
 
     /** Puts slow nodes after healthy ones and suspected nodes last, and keeps the order otherwise. */
     public List<String> orderByHealth(List<String> nodes) {
+        return orderNodes(nodes, catalogClient::isSlow);
+    }
+
+    private List<String> orderNodes(List<String> nodes, Predicate<String> isSlow) {
         List<String> ordered = new ArrayList<>(nodes.size());
         int healthyCount = 0;
         int reachableCount = 0;
@@ -119,17 +136,17 @@ public final class Peers implements NodeCaller {
             if (isSuspected(node)) {
                 ordered.add(node);
             } else {
-                ordered.add(catalogClient.isSlow(node) ? reachableCount : healthyCount++, node);
+                ordered.add(isSlow.test(node) ? reachableCount : healthyCount++, node);
                 reachableCount++;
             }
         }
         return ordered;
     }
 
-    /** Like {@link #orderByHealth}, for the calls of queries, which also try starting nodes after all other reachable ones. */
+    /** Like {@link #orderByHealth}, for the calls of queries, which avoid fewer slow nodes, and try starting nodes after all other reachable ones. */
     public List<String> orderForQueries(List<String> nodes) {
-        List<String> ordered = orderByHealth(nodes);
         NodeSpeeds speeds = catalogClient.getSpeeds();
+        List<String> ordered = orderNodes(nodes, speeds::isSlowForSearches);
         if (speeds.hasStartingNodes()) {
             List<String> lastNodes = ordered.stream()
                     .filter(node -> speeds.isStarting(node) || isSuspected(node))

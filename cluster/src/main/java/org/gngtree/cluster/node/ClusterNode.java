@@ -168,7 +168,7 @@ public final class ClusterNode {
         ManifestRebuilder.registerHandler(node, shards);
         ClusterClock.registerHandler(node);
         new ThroughputProbe(node.scheduler(), node.peers(), node.settings().transferBytes())
-                .registerHandlers(node.rpc(), diskProbe::writeAndRead);
+                .registerHandlers(node.rpc(), node.processorLoad(), diskProbe::writeAndRead);
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
         adoption = new ClusterAdoption(node, log);
         queryCounters = new QueryCounters(self.name());

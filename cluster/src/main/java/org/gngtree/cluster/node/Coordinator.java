@@ -12,6 +12,7 @@ import org.gngtree.cluster.build.BuildQueue;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.build.ManifestRebuilder;
 import org.gngtree.cluster.build.ShardRebuilder;
+import org.gngtree.cluster.build.source.HolderReport;
 import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.edit.EditMerger;
@@ -96,6 +97,7 @@ final class Coordinator {
         registerLeaderHandler(
                 EditAcknowledger.AWAIT,
                 (leadership, request) -> EditAcknowledger.awaitAcknowledgement(node, leadership, request));
+        registerLeaderHandler(HolderReport.METHOD, buildServices::handleHolderReport);
         registerLeaderHandler(LeaderMethods.SYNC, Leadership::handleSync);
         registerLeaderHandler(LeaderMethods.CONFIRM_RECEIPT, Leadership::confirmReceipt);
         registerLeaderHandler(LeaderMethods.REGISTER, Leadership::registerNode);

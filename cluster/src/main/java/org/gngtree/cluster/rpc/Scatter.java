@@ -54,7 +54,6 @@ public final class Scatter<I, R> {
     private boolean hedgesSubstitutesEarly = true;
 
     private @Nullable ProgressCheck progressCheck;
-    private HedgeFilter<I> hedgeFilter = (_, _, _) -> true;
     private Function<String, @Nullable Long> lastDeliveryNanoTimes = _ -> null;
 
     /**
@@ -129,12 +128,6 @@ public final class Scatter<I, R> {
         return this;
     }
 
-    /** Hedges a call only if {@code filter} allows it, and asks again at each check. Failover is unaffected. Returns this scatter. */
-    public Scatter<I, R> filterHedgesWith(HedgeFilter<I> filter) {
-        hedgeFilter = filter;
-        return this;
-    }
-
     /** Stops waiting for replies once {@code signal} fails, and throws its error. Returns this scatter. */
     public Scatter<I, R> abortOn(CompletableFuture<?> signal) {
         abortSignal = signal;
@@ -189,13 +182,6 @@ public final class Scatter<I, R> {
     @FunctionalInterface
     public interface ProgressCheck {
         CompletableFuture<Boolean> startCheck(String node, CompletableFuture<?> callEnd);
-    }
-
-    /** Decides without blocking whether to hedge a call that is overdue by its policy, or whose node counts as slow. */
-    @FunctionalInterface
-    public interface HedgeFilter<I> {
-        /** {@code delay} is the call's age on a slow node, and otherwise the time since its last delivery. */
-        boolean allowsHedge(String node, List<I> items, Duration delay);
     }
 
     private final class Group {
@@ -462,7 +448,7 @@ public final class Scatter<I, R> {
                     continue;
                 }
                 if (stragglers.isSlow(group.node)) {
-                    hedgeGroup(group, elapsedNanos);
+                    substituteGroup(group);
                     continue;
                 }
                 Long deliveryNanoTime = lastDeliveryNanoTimes.apply(group.node);
@@ -475,14 +461,8 @@ public final class Scatter<I, R> {
                 if ((isOverdue || (mayHedgeEarly && elapsedNanos > delayNanos))
                         && hasFailedProgressCheck(group, nanoTime)
                         && (isOverdue || substituteBudget.getAsBoolean())) {
-                    hedgeGroup(group, elapsedNanos);
+                    substituteGroup(group);
                 }
-            }
-        }
-
-        private void hedgeGroup(Group group, long delayNanos) {
-            if (hedgeFilter.allowsHedge(group.node, group.items, Duration.ofNanos(delayNanos))) {
-                substituteGroup(group);
             }
         }
 

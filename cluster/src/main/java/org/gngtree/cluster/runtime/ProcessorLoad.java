@@ -11,6 +11,12 @@ public final class ProcessorLoad {
     /** The kernel and a network tunnel can take the rest of a saturated core. */
     private static final double BUSY_SHARE = 0.6;
 
+    /** The cores are saturated if this process leaves less than this share of them unused, or the machine has less idle time. */
+    private static final double MAX_SATURATED_IDLE_SHARE = 0.1;
+
+    /** A process that gets less of a machine without idle time is starved by others. */
+    private static final double MIN_SATURATED_SHARE = 0.25;
+
     private static final Duration MIN_SAMPLE_INTERVAL = Duration.ofMillis(500);
 
     /** A search that has shown no progress for this long is probably blocked, whatever the other threads do. */
@@ -18,25 +24,38 @@ public final class ProcessorLoad {
 
     private final Scheduler scheduler;
     private long sampleNanoTime;
-    private double sampleCpuSeconds;
-    private boolean isBusy;
+    private Scheduler.ProcessorUsage sample;
+    private double usedShare;
+    private double idleShare;
 
     public ProcessorLoad(Scheduler scheduler) {
         this.scheduler = scheduler;
         sampleNanoTime = scheduler.getNanoTime();
-        sampleCpuSeconds = scheduler.getProcessorUsage().cpuSeconds();
+        sample = scheduler.getProcessorUsage();
     }
 
     /** Returns whether this process used most of its cores between the last two samples, and takes a sample if one is due. */
     public synchronized boolean isBusy() {
+        updateSample();
+        return usedShare > BUSY_SHARE;
+    }
+
+    /** Returns whether the cores limited this process between the last two samples, in which case its disk and link did not. */
+    public synchronized boolean isSaturated() {
+        updateSample();
+        return usedShare > MIN_SATURATED_SHARE && Math.min(1 - usedShare, idleShare) < MAX_SATURATED_IDLE_SHARE;
+    }
+
+    private void updateSample() {
         long elapsedNanos = scheduler.getNanoTime() - sampleNanoTime;
         if (elapsedNanos >= MIN_SAMPLE_INTERVAL.toNanos()) {
-            double cpuSeconds = scheduler.getProcessorUsage().cpuSeconds();
-            isBusy = cpuSeconds - sampleCpuSeconds > BUSY_SHARE * scheduler.getCoreCount() * elapsedNanos / 1e9;
+            Scheduler.ProcessorUsage usage = scheduler.getProcessorUsage();
+            double elapsedSeconds = elapsedNanos / 1e9;
+            usedShare = (usage.cpuSeconds() - sample.cpuSeconds()) / elapsedSeconds / scheduler.getCoreCount();
+            idleShare = (usage.idleSeconds() - sample.idleSeconds()) / elapsedSeconds;
             sampleNanoTime += elapsedNanos;
-            sampleCpuSeconds = cpuSeconds;
+            sample = usage;
         }
-        return isBusy;
     }
 
     /** Returns {@code isProgressing} for a search that starts now, extended by the time in which it may be waiting for a busy core. */

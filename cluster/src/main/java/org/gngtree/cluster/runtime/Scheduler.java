@@ -27,7 +27,7 @@ public interface Scheduler {
     /** Returns how many tasks of one {@link WorkClass} can use a processor at the same time. */
     int getCoreCount();
 
-    /** Returns cumulative figures, which are used only for reporting. */
+    /** Returns cumulative figures. */
     ProcessorUsage getProcessorUsage();
 
     /** Returns the processor time of the calling thread, which must run a unit of work. Only differences are meaningful. */

@@ -9,8 +9,10 @@ import org.gngtree.cluster.rpc.StragglerMonitor;
 public final class NodeSpeeds implements StragglerMonitor {
     private final Set<String> overdueNodes = new ConcurrentSkipListSet<>();
     private final Set<String> stragglers = new ConcurrentSkipListSet<>();
+    private final Set<String> lateSearchNodes = new ConcurrentSkipListSet<>();
     private volatile LocalState localState = LocalState.STARTED;
     private volatile Set<String> slowNodes = Set.of();
+    private volatile Set<String> slowSearchNodes = Set.of();
     private volatile Set<String> startingNodes = Set.of();
 
     @Override
@@ -28,17 +30,28 @@ public final class NodeSpeeds implements StragglerMonitor {
         return slowNodes.contains(node);
     }
 
-    /** Returns the monitor of searches. They are hedged so early that a lost race proves nothing. */
+    /** Returns whether queries avoid {@code node}. Those of a slow node that answers them in time stay there. */
+    public boolean isSlowForSearches(String node) {
+        return slowSearchNodes.contains(node);
+    }
+
+    /** Returns the monitor of searches. They are hedged so early that a lost race does not make a node slow. */
     public StragglerMonitor createSearchMonitor() {
         return new StragglerMonitor() {
             @Override
             public void reportOverdueCall(String node) {
                 NodeSpeeds.this.reportOverdueCall(node);
+                lateSearchNodes.add(node);
+            }
+
+            @Override
+            public void reportLostRace(String node) {
+                lateSearchNodes.add(node);
             }
 
             @Override
             public boolean isSlow(String node) {
-                return NodeSpeeds.this.isSlow(node);
+                return isSlowForSearches(node);
             }
         };
     }
@@ -62,11 +75,16 @@ public final class NodeSpeeds implements StragglerMonitor {
 
     public SpeedReport takeReport(String sender) {
         return new SpeedReport(
-                sender, localState == LocalState.STARTING, drainNames(overdueNodes), drainNames(stragglers));
+                sender,
+                localState == LocalState.STARTING,
+                drainNames(overdueNodes),
+                drainNames(stragglers),
+                drainNames(lateSearchNodes));
     }
 
-    public void applyReply(Set<String> newSlowNodes, Set<String> newStartingNodes) {
+    public void applyReply(Set<String> newSlowNodes, Set<String> newSlowSearchNodes, Set<String> newStartingNodes) {
         slowNodes = newSlowNodes;
+        slowSearchNodes = newSlowSearchNodes;
         startingNodes = newStartingNodes;
     }
 

@@ -11,11 +11,22 @@ import java.util.stream.Collectors;
  * @param isStarting whether {@code sender} is still loading its indexes or warming up
  * @param overdueNodes the nodes on which a call took far longer than its siblings
  * @param stragglers the nodes that lost a race against a hedged call
+ * @param lateSearchNodes the nodes on which a search was overdue or lost such a race
  */
-public record SpeedReport(String sender, boolean isStarting, Set<String> overdueNodes, Set<String> stragglers) {
+public record SpeedReport(
+        String sender,
+        boolean isStarting,
+        Set<String> overdueNodes,
+        Set<String> stragglers,
+        Set<String> lateSearchNodes) {
     /** Returns this report without the peers that match {@code filter}. */
     SpeedReport removeNodes(Predicate<String> filter) {
-        return new SpeedReport(sender, isStarting, removeNames(overdueNodes, filter), removeNames(stragglers, filter));
+        return new SpeedReport(
+                sender,
+                isStarting,
+                removeNames(overdueNodes, filter),
+                removeNames(stragglers, filter),
+                lateSearchNodes);
     }
 
     private static Set<String> removeNames(Set<String> names, Predicate<String> filter) {

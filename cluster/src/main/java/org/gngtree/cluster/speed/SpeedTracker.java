@@ -25,6 +25,8 @@ public final class SpeedTracker {
     private final NodeCaller caller;
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private final Set<String> startingNodes = new TreeSet<>();
+    private final SlowSearchNodes searches = new SlowSearchNodes();
+    private Set<String> slowSearchNodes = Set.of();
     private boolean isProbing;
     private long removalNanoTime;
 
@@ -54,10 +56,17 @@ public final class SpeedTracker {
             removalNanoTime = nanoTime;
             detector.removeNodes(isDown);
         }
+        slowSearchNodes = searches.addReport(
+                report, slowNodes, nanoTime, catalog.members().size() - timedOutNodes.size());
         if (!isProbing) {
             detector.selectProbeTarget(nanoTime).ifPresent(target -> startProbe(target, catalog));
         }
         return slowNodes;
+    }
+
+    /** Returns the slow nodes that searches avoid. */
+    public synchronized Set<String> getSlowSearchNodes() {
+        return slowSearchNodes;
     }
 
     /** Returns none while over a third of the workers start, because their searches would overload the others. */

@@ -23,7 +23,7 @@ public final class ThroughputProbe {
 
     /** Replies whether the target is slow. */
     static final RpcMethod<Request, Boolean> COMPARE = RpcMethod.define(
-            "probe.compare", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(15), Request.class, Boolean.class);
+            "probe.compare", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(30), Request.class, Boolean.class);
 
     /** The reply starts with the nanoseconds that the disk took. */
     private static final RpcMethod<ByteBuffer, ByteBuffer> TRANSFER = new RpcMethod<>(
@@ -34,6 +34,11 @@ public final class ThroughputProbe {
 
     /** Multiplies the limits of a target with a busy processor, whose probe waits for the core. */
     private static final int BUSY_FACTOR = 3;
+
+    /** A tunnel can delay the first packet after this long by seconds, which says nothing about the peer. */
+    private static final Duration MAX_IDLE_DURATION = Duration.ofSeconds(20);
+
+    private static final Duration MAX_FIRST_REPLY_WAIT = Duration.ofSeconds(8);
 
     /** The durations exceed a collector pause. */
     private static final Thresholds DETECTION =
@@ -55,14 +60,13 @@ public final class ThroughputProbe {
     }
 
     /** {@code diskRoundTrip} writes its argument to the disk and reads it again, without the page cache. */
-    public void registerHandlers(Rpc rpc, Consumer<ByteBuffer> diskRoundTrip) {
+    public void registerHandlers(Rpc rpc, ProcessorLoad load, Consumer<ByteBuffer> diskRoundTrip) {
         TrafficMeter meter = rpc.getTrafficMeter();
         rpc.registerHandler(COMPARE, this::isTargetSlow);
-        ProcessorLoad load = new ProcessorLoad(scheduler);
         rpc.registerAsyncHandler(
                 GET_USAGE,
                 _ -> CompletableFuture.completedFuture(
-                        new Usage(meter.getSentBytes() + meter.getReceivedBytes(), load.isBusy())));
+                        new Usage(meter.getSentBytes() + meter.getReceivedBytes(), load.isBusy(), load.isSaturated())));
         rpc.registerHandler(TRANSFER, payload -> {
             long startNanoTime = scheduler.getNanoTime();
             diskRoundTrip.accept(payload);
@@ -73,6 +77,9 @@ public final class ThroughputProbe {
 
     private boolean isTargetSlow(Request request) {
         Thresholds thresholds = request.wasSlow ? RECOVERY : DETECTION;
+        tasks.awaitDone(
+                CompletableFuture.allOf(startContact(request.target), startContact(request.reference)),
+                MAX_FIRST_REPLY_WAIT);
         long startNanoTime = scheduler.getNanoTime();
         CompletableFuture<Usage> startUsage = caller.startCall(request.target, GET_USAGE, true);
         CompletableFuture<ByteBuffer> transfer = caller.startCall(request.target, TRANSFER, createPayload());
@@ -87,6 +94,9 @@ public final class ThroughputProbe {
         }
         boolean isTransferDone = transfer.isDone();
         Usage usage = measureUsageSince(request.target, startUsage);
+        if (usage.isSaturated) {
+            return false;
+        }
         // A healthy worker with many callers delays the probe too, but transfers their bytes meanwhile.
         if (!isTransferDone && usage.byteCount / (2.0 * transferBytes) * slowDuration.toNanos() >= timeout.toNanos()) {
             return false;
@@ -99,19 +109,29 @@ public final class ThroughputProbe {
                         BUSY_FACTOR * maxDiskNanos);
     }
 
+    /** Returns a future that is done once {@code worker} has recently replied, or two calls have failed. */
+    private CompletableFuture<?> startContact(String worker) {
+        return caller.hasRepliedWithin(worker, MAX_IDLE_DURATION)
+                ? CompletableFuture.completedFuture(true)
+                : caller.startCall(worker, GET_USAGE, true)
+                        .exceptionallyCompose(_ -> caller.startCall(worker, GET_USAGE, true));
+    }
+
     private boolean exceedsLimits(CompletableFuture<ByteBuffer> transfer, Duration timeout, long maxDiskNanos) {
         return !tasks.awaitDone(transfer, timeout)
                 || (!transfer.isCompletedExceptionally()
                         && transfer.join().getLong(transfer.join().position()) > maxDiskNanos);
     }
 
-    /** Returns {@link Usage#NONE} if {@code target} does not reply. */
+    /** If {@code target} does not reply in time, returns no bytes and the load of its first reply, if any. */
     private Usage measureUsageSince(String target, CompletableFuture<Usage> startUsage) {
-        CompletableFuture<Usage> difference = caller.startCall(target, GET_USAGE, true)
-                .thenCombine(startUsage, (end, start) -> new Usage(end.byteCount - start.byteCount, end.isBusy))
-                .exceptionally(_ -> Usage.NONE);
-        tasks.awaitDone(difference, GET_USAGE.timeout());
-        return difference.getNow(Usage.NONE);
+        CompletableFuture<Usage> endUsage = caller.startCall(target, GET_USAGE, true);
+        tasks.awaitDone(CompletableFuture.allOf(startUsage, endUsage), GET_USAGE.timeout());
+        Usage start = startUsage.exceptionally(_ -> Usage.NONE).getNow(Usage.NONE);
+        Usage end = start.equals(Usage.NONE)
+                ? start
+                : endUsage.exceptionally(_ -> start).getNow(start);
+        return new Usage(end.byteCount - start.byteCount, end.isBusy, end.isSaturated);
     }
 
     private ByteBuffer createPayload() {
@@ -122,8 +142,8 @@ public final class ThroughputProbe {
     private record Thresholds(int factor, Duration minDuration, Duration minDiskDuration) {}
 
     /** The bytes that a worker has sent and received, and its {@link ProcessorLoad}. */
-    private record Usage(long byteCount, boolean isBusy) {
-        static final Usage NONE = new Usage(0, false);
+    private record Usage(long byteCount, boolean isBusy, boolean isSaturated) {
+        static final Usage NONE = new Usage(0, false, false);
     }
 
     /** {@code wasSlow} is the previous result for {@code target}. */

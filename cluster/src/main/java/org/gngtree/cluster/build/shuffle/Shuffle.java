@@ -18,12 +18,14 @@ public final class Shuffle {
     private final NodeContext node;
     private final ReduceTree<Integer, RowAssignment> sorter;
     private final SubtreePuller puller;
+    private final ReplacementScanner scanner;
 
     public Shuffle(NodeContext node, BlobStore store, Workspaces workspaces, BuildRecorder recorder) {
         this.node = node;
         RunStores stores = new RunStores(node, store);
         sorter = new ReduceTree<>(node, workspaces, recorder, new SortTask(node, stores));
         puller = new SubtreePuller(node, new SubtreeSource(node, workspaces, stores));
+        scanner = new ReplacementScanner(node, workspaces, stores);
         PeerConnector connector = new PeerConnector(node);
         workspaces.addStartListener(_ -> connector.openConnections());
     }
@@ -42,6 +44,11 @@ public final class Shuffle {
         PassKey key = new PassKey(levels.size(), job.sourceGeneration());
         results.removeKeys(other -> !other.equals(key));
         return results.getValue(key, () -> sorter.reduceAll(workspace, job, levels.size()));
+    }
+
+    /** Has the workers start to sort the replacements that the generation of {@code job} has added. */
+    public void startScans(BuildJob job, int levelCount) {
+        scanner.startScans(job, levelCount);
     }
 
     /**

@@ -2,12 +2,15 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.source.RowSources;
+import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.catalog.BuildSources;
@@ -19,10 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A builder's side of a pull: it calls each worker that has rows of its subtrees, and fails over between chunk replicas. Thread-safe. */
 final class SubtreePuller {
-    /** Hedging a pull makes the other replicas sort whole partitions, which delays every other pull from them. */
-    private static final HedgePolicy HEDGE_POLICY = new HedgePolicy(Duration.ofSeconds(8), 8, Duration.ofMinutes(2));
-
-    /** No pull is hedged for this long after a source was seen sorting, or one failover would cause the next. */
+    /** No pull is hedged for this long after a call first found its source sorting, or one failover would cause the next. */
     private static final Duration SORTING_WINDOW = Duration.ofSeconds(12);
 
     /** A pull keeps about this many transfers in flight. More only lengthen the queues in which queries wait; see journal/rebuild-under-load.md. */
@@ -43,7 +43,7 @@ final class SubtreePuller {
 
     /**
      * Adds each row that {@code request} names to {@code collector} once. If a row file that it needs is replaced, it keeps the rows so far, and
-     * continues with the partitions that the later generation adds.
+     * continues with its replacements.
      */
     void pullRows(Workspace workspace, SubtreeRequest request, ShardRows collector) {
         RowSources sources = workspace.getRowSources();
@@ -58,7 +58,7 @@ final class SubtreePuller {
                     sink.expectRepeatedRows();
                 }
                 try {
-                    pullFromOwners(workspace, pull, sink);
+                    pullSortedFirst(workspace, pull, request.job().sourceGeneration(), sink);
                     return;
                 } catch (ApiException error) {
                     int generation = pull.job().sourceGeneration();
@@ -76,33 +76,59 @@ final class SubtreePuller {
         }
     }
 
-    /** Returns the request for those of {@code missingPartitions} that the latest generation still has, and for the partitions that it adds. */
+    /** Returns the request for those of {@code missingPartitions} that the latest generation still has, and for the substitutes of the others. */
     private static SubtreeRequest advanceGeneration(
             Workspace workspace, Catalog catalog, SubtreeRequest pull, List<Integer> missingPartitions) {
         BuildJob job = pull.job().withSources(workspace.getRowSources().findGeneration(catalog), catalog.revision());
-        Set<Integer> skipped = new HashSet<>(workspace.getSources(pull.job()).listPartitionIndexes());
-        missingPartitions.forEach(skipped::remove);
-        List<Integer> partitions = workspace.getSources(job).listPartitionIndexes().stream()
-                .filter(index -> !skipped.contains(index))
-                .toList();
+        List<Integer> partitions =
+                workspace.getSources(job).listSubstitutes(workspace.getSources(pull.job()), missingPartitions);
         return new SubtreeRequest(job, pull.levelCount(), partitions, pull.treeNodeIds(), null);
     }
 
-    private void pullFromOwners(Workspace workspace, SubtreeRequest request, SubtreeSink sink) {
+    /**
+     * Pulls the replacements whose scan may still run last. In one call with row files, they could not be hedged, and would make their
+     * holder seem late. The pass has sorted those of {@code passGeneration}.
+     */
+    private void pullSortedFirst(Workspace workspace, SubtreeRequest request, int passGeneration, SubtreeSink sink) {
+        if (request.job().sourceGeneration() == passGeneration) {
+            pullFromOwners(workspace, request, request.partitions(), sink);
+            return;
+        }
+        SourcePlan plan = workspace.getSources(request.job());
+        Set<Integer> scanned = getSortingSources(workspace).scannedGenerations;
+        Map<Boolean, List<Integer>> partitionsBySorted = request.partitions().stream()
+                .collect(Collectors.partitioningBy(index -> plan.getLossGeneration(index) <= passGeneration
+                        || scanned.contains(plan.getLossGeneration(index))));
+        List<Integer> unsorted = partitionsBySorted.getOrDefault(false, List.of());
+        pullFromOwners(workspace, request, partitionsBySorted.getOrDefault(true, List.of()), sink);
+        pullFromOwners(workspace, request, unsorted, sink);
+        unsorted.forEach(index -> scanned.add(plan.getLossGeneration(index)));
+    }
+
+    private void pullFromOwners(Workspace workspace, SubtreeRequest request, List<Integer> indexes, SubtreeSink sink) {
         workspace
                 .getOwners()
-                .createScatter(request.job(), HEDGE_POLICY, (worker, partitions) -> {
-                    pullPartitions(workspace, request, worker, partitions, sink);
-                    return true;
-                })
+                .createScatter(
+                        request.job(),
+                        createHedgePolicy(workspace),
+                        worker -> findLastDelivery(workspace, request, worker, sink),
+                        (worker, partitions) -> {
+                            pullPartitions(workspace, request, worker, partitions, sink);
+                            return true;
+                        })
                 .limitConcurrency(computeCallLimit(workspace))
                 .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
-                .trackDeliveriesWith(worker -> findLastDelivery(workspace, request, worker, sink))
-                .streamReplies(request.partitions(), _ -> {});
+                .streamReplies(indexes, _ -> {});
+    }
+
+    /** Hedging a pull makes the other replicas sort whole partitions, which delays every other pull from them for a part of a scan. */
+    private static HedgePolicy createHedgePolicy(Workspace workspace) {
+        Duration sortDuration = workspace.getRowSources().getScanDuration().dividedBy(2);
+        return new HedgePolicy(sortDuration.plusSeconds(8), 8, sortDuration.plusMinutes(2));
     }
 
     /**
-     * Replacing a row file makes every worker scan its chunks, so its holder may take any time while rows arrive. A build from chunks alone
+     * Replacing a row file makes every worker scan its chunks, so its holder may take longer while rows arrive. A build from chunks alone
      * has replicas that take over a slow source's partitions at a far lower cost.
      */
     private static @Nullable Long findLastDelivery(
@@ -122,8 +148,8 @@ final class SubtreePuller {
     /** Calls {@code worker} until all {@code partitions} have been received from it or from another one. */
     private void pullPartitions(
             Workspace workspace, SubtreeRequest pull, String worker, List<Integer> partitions, SubtreeSink sink) {
-
         SubtreeReply.Cursor cursor = null;
+        boolean wasSorting = false;
         for (List<Integer> missing = sink.listUnfinishedPartitions(partitions);
                 !missing.isEmpty();
                 missing = sink.listUnfinishedPartitions(partitions)) {
@@ -134,7 +160,12 @@ final class SubtreePuller {
                     : callSource(workspace, worker, request, sink);
             sink.finishPartitions(reply.finishedPartitions());
             if (reply.equals(SubtreeReply.SORTING)) {
-                handleSortingSource(workspace, worker, request);
+                checkSortingSource(workspace, worker, request);
+                // A straggler that keeps sorting must not postpone its own hedge.
+                if (!wasSorting) {
+                    getSortingSources(workspace).lastNanoTime = node.scheduler().getNanoTime();
+                }
+                wasSorting = true;
             } else {
                 cursor = reply.cursor();
             }
@@ -154,14 +185,13 @@ final class SubtreePuller {
         return reply;
     }
 
-    private void handleSortingSource(Workspace workspace, String worker, SubtreeRequest request) {
+    private void checkSortingSource(Workspace workspace, String worker, SubtreeRequest request) {
         if (node.catalogClient().isSlow(worker)
                 && request.partitions().stream()
                         .map(workspace.getOwners().loadReplicaOrder(request.job()))
                         .noneMatch(replicas -> replicas.indexOf(worker) == 0)) {
             throw new ApiException(ErrorCode.OVERLOADED, worker + " is slow, and has not sorted its partitions");
         }
-        getSortingSources(workspace).lastNanoTime = node.scheduler().getNanoTime();
     }
 
     private boolean hasSeenSortingSource(Workspace workspace) {
@@ -173,8 +203,12 @@ final class SubtreePuller {
         return workspace.getStageState(SortingSources.class, SortingSources::new);
     }
 
-    /** When a source last replied that it is still sorting. */
+    /** What the pulls of this worker have seen of the sorts of their sources. */
     private static final class SortingSources implements Workspace.StageState {
+        /** When a call last found its source sorting for the first time. */
         private volatile @Nullable Long lastNanoTime;
+
+        /** The generations whose replacements a pull has received. */
+        private final Set<Integer> scannedGenerations = ConcurrentHashMap.newKeySet();
     }
 }

@@ -1,6 +1,5 @@
 package org.gngtree.cluster.build.source;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
@@ -15,11 +14,11 @@ final class LostRowSelector {
     /** By tree node id, whether a lost subtree is at or below the node. */
     private final boolean[] leadsToLoss;
 
-    LostRowSelector(UpperTree tree, ShardPlan plan, BitSet lostShards) {
+    LostRowSelector(UpperTree tree, ShardPlan plan, List<Integer> lostShards) {
         levels = tree.getLevels();
         leadsToLoss = new boolean[tree.getTreeNodeCount()];
         for (int subtreeNodeId : lostShards.stream()
-                .flatMap(shardIndex -> IntStream.of(plan.getTreeNodeIds(shardIndex)))
+                .flatMapToInt(shardIndex -> IntStream.of(plan.getTreeNodeIds(shardIndex)))
                 .toArray()) {
             for (int nodeId = subtreeNodeId; nodeId != UpperTree.NO_NODE_ID; nodeId = tree.getParentNodeId(nodeId)) {
                 leadsToLoss[nodeId] = true;

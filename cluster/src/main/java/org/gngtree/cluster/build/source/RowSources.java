@@ -3,31 +3,27 @@ package org.gngtree.cluster.build.source;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
-import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.shard.Manifest;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The {@link SourcePlan}s of one build on one node, and the readers of their partitions. The methods can block. Thread-safe. */
 public final class RowSources {
-    private static final Logger LOG = LoggerFactory.getLogger(RowSources.class);
+    /** What one core reads from its chunks and routes beside other work; see journal/row-file-sources.md. */
+    private static final double SCAN_BYTES_PER_SECOND = 128e6;
 
     private final SourceFiles files;
     private final NodeContext node;
     private final SourceInput input;
     private final SourcePlan chunkPlan;
+    private final HolderReporter reporter;
+    private final Duration scanDuration;
     private final Memoizer<Boolean, SourceVersion> version = new Memoizer<>();
     private final Memoizer<Boolean, LiveChunks> liveChunks = new Memoizer<>();
     private final Memoizer<Integer, SourcePlan> plansByGeneration = new Memoizer<>();
@@ -39,6 +35,27 @@ public final class RowSources {
         this.node = files.node();
         this.input = input;
         chunkPlan = new SourcePlan(input.partitions());
+        reporter = new HolderReporter(node, input.buildId());
+        long coreCount = node.getCatalog().members().values().stream()
+                .filter(Member::acceptsData)
+                .mapToLong(member -> Math.max(1, member.taskSlotCount() - 1))
+                .sum();
+        double byteCount =
+                (double) chunkPlan.countMaxRows(chunkPlan.listPartitionIndexes()) * input.dimension() * Float.BYTES;
+        scanDuration = Duration.ofNanos((long) (1e9 * byteCount / SCAN_BYTES_PER_SECOND / Math.max(1, coreCount)));
+    }
+
+    /** Returns an estimate of the time in which the workers read one replica of all chunks, as each replacement of row files does. */
+    public Duration getScanDuration() {
+        return scanDuration;
+    }
+
+    NodeContext getNode() {
+        return node;
+    }
+
+    HolderReporter getReporter() {
+        return reporter;
     }
 
     /** Returns the plan of {@code generation}, which this node's catalog must have reached. */
@@ -55,19 +72,19 @@ public final class RowSources {
             return readersByIndex.getValue(index, () -> createRowFileReader(plan, index));
         }
         Partition slice = input.partitions().get(plan.getChunkSliceIndex(index));
-        if (!plan.isReplacement(index)) {
+        int lossGeneration = plan.getLossGeneration(index);
+        if (lossGeneration == BuildSources.NO_GENERATION) {
             return new ChunkSliceReader(files, input, slice, null);
         }
-        // A later generation scans the same chunks again, and would wait for this scan.
-        checkCurrent(generation);
         Manifest manifest = plan.getVersion().manifest();
         return new ChunkSliceReader(
                 files,
                 input,
                 slice,
                 selectorsByGeneration.getValue(
-                        generation,
-                        () -> new LostRowSelector(manifest.getUpperTree(), manifest.getPlan(), plan.getLostShards())));
+                        lossGeneration,
+                        () -> new LostRowSelector(
+                                manifest.getUpperTree(), manifest.getPlan(), plan.getLoss(lossGeneration))));
     }
 
     /** Returns the latest generation in {@code catalog}, in which the build must have sources. */
@@ -94,67 +111,24 @@ public final class RowSources {
         }
     }
 
-    /**
-     * Has the chunks supply the rows of the clustered partitions {@code indexes}, and returns the error that ends their reads. Unless
-     * their holder has reported them itself, it is at fault, and all its row files are replaced.
-     */
-    public ApiException replacePartitions(int generation, List<Integer> indexes) {
-        SourcePlan plan = getPlan(generation);
-        BuildSources sources = requireSources(node.catalogClient().readLatest());
-        BitSet lostShards = sources.findLostShards(sources.findGeneration());
-        Set<String> holders = indexes.stream()
-                .filter(index -> !lostShards.get(plan.getRowFileSlice(index).shardIndex()))
-                .map(plan::getHolder)
-                .collect(Collectors.toCollection(TreeSet::new));
-        replaceShards(
-                plan.listShards(holders::contains), "a call from " + node.getName() + " to " + holders + " has failed");
-        return createReplacementError();
-    }
-
-    /** Returns whether the sources in {@code catalog} may lose the row files of the live {@code holder}, whose call is late by {@code delay}. */
-    public boolean mayReplaceLateHolder(Catalog catalog, String holder, Duration delay) {
-        return ReplacementPolicy.allowsReplacement(
-                requireSources(catalog),
-                node.catalogClient()::hasHeartbeatTimedOut,
-                node.catalogClient().isSlow(holder),
-                delay);
-    }
-
-    /**
-     * Has the chunks supply the rows of {@code holder}, and returns the error that ends their reads. Nothing is replaced if the build has
-     * left the generation of {@code catalog}, so concurrent callers cannot exceed the limit of {@link #mayReplaceLateHolder}.
-     */
-    public ApiException replaceLateHolder(Catalog catalog, String holder) {
-        int generation = findGeneration(catalog);
-        replaceShards(
-                getPlan(generation).listShards(holder::equals),
-                generation,
-                "a call from " + node.getName() + " to " + holder + " is overdue in generation " + generation);
-        return createReplacementError();
-    }
-
-    /** Starts a generation without the row files of {@code shardIndexes}. If that fails, their next read repeats it. */
-    void replaceShards(List<Integer> shardIndexes, String reason) {
-        replaceShards(shardIndexes, null, reason);
-    }
-
-    private void replaceShards(List<Integer> shardIndexes, @Nullable Integer expectedGeneration, String reason) {
-        if (shardIndexes.isEmpty()) {
-            return;
+    /** Throws if the build has ended, or has lost the row file of one of the partitions {@code indexes} of {@code generation}. */
+    void checkRowFiles(int generation, List<Integer> indexes) {
+        Catalog catalog = node.getCatalog();
+        if (!catalog.isOwnerActive(input.buildId())) {
+            throw new ApiException(ErrorCode.CONFLICT, "build " + input.buildId() + " has ended");
         }
-        Tasks.tryAction("Replacing row files", () -> {
-            BuildSources sources = requireSources(node.getCatalog());
-            if (!shardIndexes.stream().allMatch(sources.findLostShards(sources.findGeneration())::get)) {
-                LOG.info(
-                        "Build {} replaces {} row files by the input chunks: {}",
-                        input.buildId(),
-                        shardIndexes.size(),
-                        reason);
-                node.catalogClient()
-                        .submitCommand(
-                                new BuildSources.ReplaceRowFiles(input.buildId(), shardIndexes, expectedGeneration));
-            }
-        });
+        if (hasLostRowFile(catalog, generation, indexes)) {
+            throw createReplacementError();
+        }
+    }
+
+    /** Returns whether the leader has marked this node as slow or replaced all its row files. The delays of its calls are then no evidence. */
+    boolean isLocalNodeAtFault() {
+        BuildSources sources = requireSources(node.getCatalog());
+        return node.catalogClient().isSlow(node.getName())
+                || (sources.findGeneration() > 0
+                        && sources.holders().contains(node.getName())
+                        && sources.listUsedShards(node.getName()::equals).isEmpty());
     }
 
     private ApiException createReplacementError() {
@@ -178,7 +152,7 @@ public final class RowSources {
         try {
             manifest = files.manifests().loadManifest(sources.manifest()).manifest();
         } catch (ApiException error) {
-            replaceShards(IntStream.range(0, sources.holders().size()).boxed().toList(), error.toString());
+            reporter.reportUnreadableShards(sources.listUsedShards(_ -> true));
             throw error;
         }
         return SourceVersion.create(node.getCatalog(), input, sources.version(), manifest);
@@ -191,18 +165,15 @@ public final class RowSources {
         });
         RowFileSlice slice = plan.getRowFileSlice(index);
         return new RowFileReader(
-                files, input, plan.getVersion(), slice, chunks, () -> replaceUnreadableFiles(plan, slice.shardIndex()));
+                files, input, plan.getVersion(), slice, chunks, () -> reportUnreadableFiles(plan, slice.shardIndex()));
     }
 
     /** Each generation scans the chunks, so one report names all files that this worker is known to lack. */
-    private void replaceUnreadableFiles(SourcePlan plan, int failedShardIndex) {
-        replaceShards(
-                plan.listShards(node.getName()::equals).stream()
-                        .filter(shardIndex -> shardIndex == failedShardIndex
-                                || !files.store()
-                                        .isIntact(plan.getVersion().key().getRowsName(shardIndex)))
-                        .toList(),
-                node.getName() + " cannot read " + plan.getVersion().key().getRowsName(failedShardIndex));
+    private void reportUnreadableFiles(SourcePlan plan, int failedShardIndex) {
+        reporter.reportUnreadableShards(plan.listShards(node.getName()::equals).stream()
+                .filter(shardIndex -> shardIndex == failedShardIndex
+                        || !files.store().isIntact(plan.getVersion().key().getRowsName(shardIndex)))
+                .toList());
     }
 
     private BuildSources requireSources(Catalog catalog) {

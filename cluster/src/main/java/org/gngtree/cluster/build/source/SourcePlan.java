@@ -3,6 +3,7 @@ package org.gngtree.cluster.build.source;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.BuildSources;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * journal/row-file-sources.md. Immutable.
  *
  * <p>An index denotes the same rows in all generations. The slices of all chunks come first, and then those of all row files. Each
- * generation adds one <i>replacement</i> per chunk slice, which yields only the rows of that generation's lost shards.
+ * generation adds one <i>replacement</i> per chunk slice, which yields only the rows of the shards that it has lost. Later generations keep it.
  */
 public final class SourcePlan {
     private final List<Partition> chunkSlices;
@@ -22,8 +23,8 @@ public final class SourcePlan {
     private final @Nullable SourceVersion version;
 
     private final List<String> holders;
+    private final List<List<Integer>> losses;
     private final BitSet lostShards;
-    private final long lostRowCount;
     private final List<Integer> partitionIndexes;
 
     /** Creates the plan that reads all of {@code chunkSlices}. */
@@ -31,8 +32,8 @@ public final class SourcePlan {
         this.chunkSlices = chunkSlices;
         version = null;
         holders = List.of();
+        losses = List.of();
         lostShards = new BitSet();
-        lostRowCount = 0;
         partitionIndexes = IntStream.range(0, chunkSlices.size()).boxed().toList();
     }
 
@@ -40,13 +41,9 @@ public final class SourcePlan {
         this.chunkSlices = chunkSlices;
         this.version = version;
         holders = sources.holders();
+        losses = sources.losses().subList(0, generation + 1);
         lostShards = sources.findLostShards(generation);
-        lostRowCount = lostShards.stream()
-                .mapToLong(version.manifest().getPlan()::getRowCount)
-                .sum();
         int chunkSliceCount = chunkSlices.size();
-        int firstReplacementIndex =
-                (generation + 1) * chunkSliceCount + version.slices().size();
         IntStream.Builder indexes = IntStream.builder();
         IntStream.range(0, chunkSliceCount)
                 .filter(index -> !version.indexedPartitions().get(index))
@@ -54,8 +51,12 @@ public final class SourcePlan {
         IntStream.range(0, version.slices().size())
                 .filter(index -> !lostShards.get(version.slices().get(index).shardIndex()))
                 .forEach(index -> indexes.add(chunkSliceCount + index));
-        if (!lostShards.isEmpty()) {
-            version.indexedPartitions().stream().forEach(index -> indexes.add(firstReplacementIndex + index));
+        for (int lossIndex = 0; lossIndex <= generation; lossIndex++) {
+            int firstIndex =
+                    (lossIndex + 1) * chunkSliceCount + version.slices().size();
+            if (!losses.get(lossIndex).isEmpty()) {
+                version.indexedPartitions().stream().forEach(index -> indexes.add(firstIndex + index));
+            }
         }
         partitionIndexes = indexes.build().boxed().toList();
     }
@@ -66,7 +67,14 @@ public final class SourcePlan {
     }
 
     boolean isMostlyLost() {
-        return version != null && isMostlyLost(lostRowCount, version.manifest().getRowCount());
+        return version != null && isMostlyLost(countRows(lostShards::get), countRows(_ -> true));
+    }
+
+    private long countRows(IntPredicate isShardSelected) {
+        return getVersion().slices().stream()
+                .filter(slice -> isShardSelected.test(slice.shardIndex()))
+                .mapToLong(RowFileSlice::rowCount)
+                .sum();
     }
 
     public boolean hasRowFiles() {
@@ -85,8 +93,34 @@ public final class SourcePlan {
                 && index - chunkSlices.size() < version.slices().size();
     }
 
-    boolean isReplacement(int index) {
-        return index >= chunkSlices.size() && !isClustered(index);
+    /** Returns the generation that has added a partition as a replacement, or {@link BuildSources#NO_GENERATION} if it is none. */
+    public int getLossGeneration(int index) {
+        return index < chunkSlices.size() || isClustered(index)
+                ? BuildSources.NO_GENERATION
+                : (index - getVersion().slices().size()) / chunkSlices.size() - 1;
+    }
+
+    /**
+     * Returns the partitions that supply at least the rows of the partitions {@code indexes} of the {@code earlier} plan, ascending. It omits
+     * the replacements of other row files.
+     */
+    public List<Integer> listSubstitutes(SourcePlan earlier, List<Integer> indexes) {
+        BitSet skipped = new BitSet();
+        earlier.partitionIndexes.forEach(skipped::set);
+        indexes.forEach(skipped::clear);
+        BitSet neededShards = new BitSet();
+        indexes.stream()
+                .filter(earlier::isClustered)
+                .forEach(
+                        index -> neededShards.set(earlier.getRowFileSlice(index).shardIndex()));
+        List<Boolean> isLossNeeded = losses.stream()
+                .map(loss -> loss.stream().anyMatch(neededShards::get))
+                .toList();
+        return partitionIndexes.stream()
+                .filter(index -> !skipped.get(index)
+                        && (getLossGeneration(index) < earlier.losses.size()
+                                || isLossNeeded.get(getLossGeneration(index))))
+                .toList();
     }
 
     /** Returns the number of rows that a partition reads from its file. It can yield fewer, or none. */
@@ -129,7 +163,8 @@ public final class SourcePlan {
         return Objects.requireNonNull(version, "the plan reads no row files");
     }
 
-    BitSet getLostShards() {
-        return lostShards;
+    /** Returns the shards whose rows the replacements of {@code generation} yield. */
+    List<Integer> getLoss(int generation) {
+        return losses.get(generation);
     }
 }

@@ -1,24 +1,44 @@
 package org.gngtree.cluster.build.source;
 
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.BuildSources;
-import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The leader's side of the {@link BuildSources} of one build. Thread-safe. */
+/** The leader's side of the {@link BuildSources} of one build: it chooses them, and decides every replacement of row files. Thread-safe. */
 public final class SourcePlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(SourcePlanner.class);
+
+    /** How long the reply to a report waits for the decision. Its sender otherwise learns that from a later reply. */
+    private static final Duration MAX_DECISION_WAIT = Duration.ofSeconds(1);
+
+    /** Limits the cost of the decisions while all workers report. */
+    private static final Duration MIN_DECISION_INTERVAL = Duration.ofMillis(100);
+
     private final NodeContext node;
     private final Leadership leadership;
     private final SourceChooser chooser;
     private final RowSources sources;
     private final long buildId;
     private final CompletableFuture<Boolean> choice;
-    private volatile int settledGeneration;
-    private CompletableFuture<Boolean> settling = CompletableFuture.completedFuture(true);
+    private final ReplacementPolicy policy;
+    private final Set<Integer> unreadableShards = new ConcurrentSkipListSet<>();
+
+    /** The holders of the reports since the last decision that are down, or to which a call has failed. */
+    private final Set<String> suspectedHolders = new ConcurrentSkipListSet<>();
+
+    private CompletableFuture<Boolean> decision = CompletableFuture.completedFuture(true);
 
     /** Starts to choose the sources, unless an earlier leader has. If that fails, the build reads the chunks. */
     public SourcePlanner(
@@ -28,6 +48,7 @@ public final class SourcePlanner {
         this.chooser = chooser;
         this.sources = sources;
         this.buildId = buildId;
+        policy = new ReplacementPolicy(sources.getScanDuration());
         choice = node.tasks()
                 .forkTask(() -> Tasks.tryAction("Choosing the sources of build " + buildId, () -> {
                     if (findSources() == null) {
@@ -38,42 +59,91 @@ public final class SourcePlanner {
                 }));
     }
 
-    /**
-     * Returns the generation that a pass should read. After a loss it first asks all holders, because failures come in groups, and
-     * each generation scans the chunks.
-     */
-    public int settleGeneration() {
+    /** Returns the generation that a pass should read. */
+    public int awaitGeneration() {
         choice.join();
-        Catalog catalog =
-                node.catalogClient().awaitRevision(leadership.getCatalog().revision());
-        BuildSources current = catalog.requireBuild(buildId).sources();
-        if (current != null && current.findGeneration() > settledGeneration) {
-            sources.replaceShards(
-                    chooser.listLostShards(current, listShards(current.findGeneration())),
-                    "their workers are down or lack them");
-            settledGeneration = findGeneration();
-            node.catalogClient().awaitRevision(leadership.getCatalog().revision());
-            return settledGeneration;
-        }
-        return current == null ? BuildSources.NO_GENERATION : current.findGeneration();
+        int generation = findGeneration();
+        node.catalogClient().awaitRevision(leadership.getCatalog().revision());
+        return generation;
     }
 
-    /** Like {@link #settleGeneration}, in the background. After the pass, builders would otherwise find each lost holder only when they need it. */
-    public synchronized void startSettling() {
-        if (settling.isDone() && findGeneration() > settledGeneration) {
-            settling = node.tasks().forkTask(() -> Tasks.tryAction("Listing the row files", this::settleGeneration));
+    /** Records {@code report} if it concerns this build, and replaces row files if that is due. */
+    public void handleReport(HolderReport report) {
+        if (report.buildId() != buildId) {
+            return;
         }
+        policy.addWaits(report.sender(), report.waits(), node.scheduler().getNanoTime());
+        unreadableShards.addAll(report.unreadableShards());
+        report.waits().stream()
+                .filter(wait -> wait.hasFailed() || node.catalogClient().hasHeartbeatTimedOut(wait.holder()))
+                .forEach(wait -> suspectedHolders.add(wait.holder()));
+        node.tasks().awaitDone(startDecision(), MAX_DECISION_WAIT);
+    }
+
+    private synchronized CompletableFuture<Boolean> startDecision() {
+        if (decision.isDone()) {
+            decision = node.tasks().forkTask(() -> {
+                node.tasks().sleep(MIN_DECISION_INTERVAL);
+                return Tasks.tryAction("Replacing row files", this::replaceLostFiles);
+            });
+        }
+        return decision;
+    }
+
+    /** A second scan would compete with the running one, so the losses during a scan share the next. */
+    private void replaceLostFiles() {
+        BuildSources current = findSources();
+        if (current == null || policy.measureNanosSinceScan(node.scheduler().getNanoTime()) < 0) {
+            return;
+        }
+        List<Integer> usedShards = current.listUsedShards(_ -> true);
+        Set<String> suspects = new TreeSet<>(suspectedHolders);
+        suspectedHolders.removeAll(suspects);
+        Set<String> lateHolders = selectLateHolders(current, usedShards);
+        Set<Integer> lostShards = new TreeSet<>();
+        if (lateHolders.isEmpty() && usedShards.stream().noneMatch(unreadableShards::contains)) {
+            lostShards.addAll(chooser.listLostShards(current, current.listUsedShards(suspects::contains)));
+            if (lostShards.isEmpty()) {
+                return;
+            }
+        }
+        // Failures come in groups, and each generation scans the chunks.
+        lostShards.addAll(chooser.listLostShards(current, usedShards));
+        usedShards.stream().filter(unreadableShards::contains).forEach(lostShards::add);
+        String reason = "down or without a file: " + listHolders(current, lostShards) + ", late: " + lateHolders;
+        lostShards.addAll(current.listUsedShards(lateHolders::contains));
+        replaceShards(List.copyOf(lostShards), reason);
+    }
+
+    private Set<String> selectLateHolders(BuildSources current, List<Integer> usedShards) {
+        return policy.selectHolders(
+                listHolders(current, usedShards),
+                node.catalogClient()::isSlow,
+                node.scheduler().getNanoTime());
+    }
+
+    private static Set<String> listHolders(BuildSources current, Collection<Integer> shardIndexes) {
+        return shardIndexes.stream().map(current.holders()::get).collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Has the chunks supply all rows. Returns false if they do already in {@code generation}. */
     public boolean replaceAllRowFiles(int generation, String reason) {
-        List<Integer> shardIndexes = listShards(generation);
-        sources.replaceShards(shardIndexes, reason);
+        List<Integer> shardIndexes = sources.getPlan(generation).listShards(_ -> true);
+        if (!shardIndexes.isEmpty()) {
+            replaceShards(shardIndexes, reason);
+        }
         return !shardIndexes.isEmpty();
     }
 
-    private List<Integer> listShards(int generation) {
-        return sources.getPlan(generation).listShards(_ -> true);
+    private void replaceShards(List<Integer> shardIndexes, String reason) {
+        LOG.info("Build {} replaces {} row files by the input chunks: {}", buildId, shardIndexes.size(), reason);
+        leadership.commitCommand(new BuildSources.ReplaceRowFiles(buildId, shardIndexes));
+        policy.recordReplacement(node.scheduler().getNanoTime());
+    }
+
+    /** Returns whether builders may be waiting for a scan of the chunks, for which their duplicates would wait too. */
+    public boolean isScanning() {
+        return policy.measureNanosSinceScan(node.scheduler().getNanoTime()) < ReplacementPolicy.MIN_DELAY.toNanos();
     }
 
     /** Returns the latest generation. */

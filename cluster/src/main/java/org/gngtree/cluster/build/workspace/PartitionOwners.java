@@ -6,13 +6,13 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.source.RowSources;
+import org.gngtree.cluster.build.source.SourceCall;
 import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * replica can recompute the state, so a lost or outdated set costs time only. Thread-safe.
  */
 public final class PartitionOwners {
-    /** Follows the holder of a row file among the replicas of its partitions. It is no valid node name; see {@link #createScatter}. */
-    private static final String INPUT_CHUNKS = "the input chunks";
-
     private final NodeContext node;
     private final BuildInput input;
     private final SharedValues values;
@@ -66,7 +63,7 @@ public final class PartitionOwners {
         SourcePlan plan = sources.getPlan(job.sourceGeneration());
         return index -> {
             if (plan.isClustered(index)) {
-                return List.of(plan.getHolder(index), INPUT_CHUNKS);
+                return List.of(plan.getHolder(index));
             }
             int sliceIndex = plan.getChunkSliceIndex(index);
             List<String> replicas = node.peers().orderByHealth(getChunkReplicas(sliceIndex));
@@ -75,49 +72,32 @@ public final class PartitionOwners {
     }
 
     /**
-     * Returns a scatter of {@code call} over the partitions of {@code job}. Where it would fail over from the holder of a row file, it
-     * has the file replaced in the next generation and throws. It does so for a late call only if {@link RowSources#mayReplaceLateHolder}.
+     * Returns a scatter of {@code call} over the partitions of {@code job}, with the retries of a {@link SourceCall}. It throws once the leader
+     * has replaced a row file for which it waits.
+     *
+     * @param lastDeliveryNanoTimes see {@link Scatter#trackDeliveriesWith}
      */
     public <R> Scatter<Integer, R> createScatter(
-            BuildJob job, HedgePolicy hedgePolicy, BiFunction<String, List<Integer>, R> call) {
+            BuildJob job,
+            HedgePolicy hedgePolicy,
+            Function<String, @Nullable Long> lastDeliveryNanoTimes,
+            BiFunction<String, List<Integer>, R> call) {
         CompletableFuture<Void> replacement = new CompletableFuture<>();
-        return new Scatter<Integer, R>(node.scheduler(), hedgePolicy, loadReplicaOrder(job), (worker, indexes) -> {
-                    if (!worker.equals(INPUT_CHUNKS)) {
-                        return call.apply(worker, indexes);
-                    }
-                    ApiException error = sources.replacePartitions(job.sourceGeneration(), indexes);
-                    replacement.completeExceptionally(error);
-                    throw error;
-                })
-                .filterHedgesWith(createHedgeFilter(job.sourceGeneration(), replacement))
+        return new Scatter<Integer, R>(
+                        node.scheduler(),
+                        hedgePolicy,
+                        loadReplicaOrder(job),
+                        (worker, indexes) -> new SourceCall(
+                                        sources,
+                                        job.sourceGeneration(),
+                                        worker,
+                                        indexes,
+                                        () -> lastDeliveryNanoTimes.apply(worker),
+                                        replacement)
+                                .runAttempts(() -> call.apply(worker, indexes)))
+                .trackDeliveriesWith(lastDeliveryNanoTimes)
                 .abortOn(replacement)
                 .monitorStragglersWith(node.catalogClient().getSpeeds());
-    }
-
-    /** The filter never hedges a call for the row files of a live holder. It may replace them instead, and then fails {@code replacement}. */
-    private Scatter.HedgeFilter<Integer> createHedgeFilter(int generation, CompletableFuture<Void> replacement) {
-        SourcePlan plan = sources.getPlan(generation);
-        AtomicBoolean isReplacing = new AtomicBoolean();
-        return (worker, indexes, delay) -> {
-            Catalog catalog = node.getCatalog();
-            if (indexes.stream().noneMatch(plan::isClustered)
-                    || node.catalogClient().hasHeartbeatTimedOut(worker)
-                    || sources.hasLostRowFile(catalog, generation, indexes)) {
-                return true;
-            }
-            if (!worker.equals(INPUT_CHUNKS)
-                    && sources.mayReplaceLateHolder(catalog, worker, delay)
-                    && !isReplacing.getAndSet(true)) {
-                node.scheduler().startThread(() -> {
-                    try {
-                        replacement.completeExceptionally(sources.replaceLateHolder(catalog, worker));
-                    } catch (RuntimeException error) {
-                        replacement.completeExceptionally(error);
-                    }
-                });
-            }
-            return false;
-        };
     }
 
     /** Each aggregator or relay would otherwise repeat the timeouts of its calls, for each of its own substitutes and halves. */

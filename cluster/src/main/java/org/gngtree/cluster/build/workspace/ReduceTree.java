@@ -22,7 +22,7 @@ import org.gngtree.cluster.rpc.Scatter;
 public final class ReduceTree<A, R> {
     private static final int AGGREGATOR_CANDIDATE_COUNT = 2;
 
-    /** Hedging the holder of a row file makes every worker scan its chunks, which takes about this long on one core. */
+    /** The call for a worker's chunks may be waiting for their scan after a loss of row files, which takes about this long on one core. */
     private static final HedgePolicy ROW_FILE_POLICY =
             new HedgePolicy(Duration.ofSeconds(12), 4, HedgePolicy.BUILD.maxDelay());
 
@@ -96,7 +96,10 @@ public final class ReduceTree<A, R> {
         ReduceTotal<R> total = new ReduceTotal<>(task);
         if (childHeight == 0) {
             HedgePolicy policy = workspace.getSources(job).hasRowFiles() ? ROW_FILE_POLICY : HedgePolicy.BUILD;
-            workspace.getOwners().createScatter(receivedJob, policy, call).streamReplies(partitions, total::addReply);
+            workspace
+                    .getOwners()
+                    .createScatter(receivedJob, policy, _ -> null, call)
+                    .streamReplies(partitions, total::addReply);
         } else {
             Scatter<List<String>, byte[]> scatter = new Scatter<>(
                     node.scheduler(),

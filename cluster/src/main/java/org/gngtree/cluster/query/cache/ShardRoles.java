@@ -69,7 +69,7 @@ public final class ShardRoles {
         CatalogClient catalogClient = node.catalogClient();
         return blob.replicas().stream()
                 .sorted(Comparator.comparing(catalogClient::hasHeartbeatTimedOut)
-                        .thenComparing(catalogClient::isSlow))
+                        .thenComparing(catalogClient.getSpeeds()::isSlowForSearches))
                 .toList()
                 .indexOf(node.getName());
     }

@@ -1,0 +1,144 @@
+package org.gngtree.cluster.build.source;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call for the partitions {@code indexes} of {@code generation} on {@code worker}, with its retries. A substitute for chunks sorts them
+ * again, and one for row files makes every worker scan its chunks, so a failed connection to a live worker justifies neither. A call for
+ * row files continues until it succeeds or the leader, to which it reports its delay, replaces them. See journal/K400-replacement-cascade.md.
+ */
+public final class SourceCall {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** Half of the least delay for which the leader replaces a live holder, so that it knows the usual delay by then. */
+    private static final Duration MIN_REPORTED_DELAY = ReplacementPolicy.MIN_DELAY.dividedBy(2);
+
+    /** A call that fails sooner was refused, which a retry would not change. */
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(4);
+
+    private static final int MAX_TIMEOUT_COUNT = 3;
+
+    private final NodeContext node;
+    private final RowSources sources;
+    private final int generation;
+    private final String worker;
+    private final List<Integer> indexes;
+    private final long rowFileSliceCount;
+    private final long startNanoTime;
+    private final Supplier<@Nullable Long> lastDeliveryNanoTime;
+    private final CompletableFuture<?> abortSignal;
+    private @Nullable ApiException lastError;
+    private long failureNanoTime;
+    private int timeoutCount;
+
+    /**
+     * Creates a call for one use.
+     *
+     * @param lastDeliveryNanoTime returns when a part of the result last arrived, if any has
+     * @param abortSignal is failed once one of the row files is replaced, and ends all calls that share it
+     */
+    public SourceCall(
+            RowSources sources,
+            int generation,
+            String worker,
+            List<Integer> indexes,
+            Supplier<@Nullable Long> lastDeliveryNanoTime,
+            CompletableFuture<?> abortSignal) {
+        this.node = sources.getNode();
+        this.sources = sources;
+        this.generation = generation;
+        this.worker = worker;
+        this.indexes = indexes;
+        this.lastDeliveryNanoTime = lastDeliveryNanoTime;
+        this.abortSignal = abortSignal;
+        rowFileSliceCount = indexes.stream()
+                .filter(sources.getPlan(generation)::isClustered)
+                .count();
+        startNanoTime = node.scheduler().getNanoTime();
+    }
+
+    /** Returns the result of the first successful run of the idempotent {@code attempt}. */
+    public <R> R runAttempts(Supplier<R> attempt) {
+        while (true) {
+            long attemptNanoTime = node.scheduler().getNanoTime();
+            CompletableFuture<R> result = rowFileSliceCount == 0 && lastError == null ? null : awaitAttempt(attempt);
+            try {
+                return result == null ? attempt.get() : Tasks.joinUnwrapped(result);
+            } catch (RuntimeException cause) {
+                recordFailure(Tasks.toApiException(cause), attemptNanoTime);
+            }
+            checkWorker();
+            node.tasks().sleep(POLL_INTERVAL);
+            checkWorker();
+        }
+    }
+
+    private <R> CompletableFuture<R> awaitAttempt(Supplier<R> attempt) {
+        CompletableFuture<R> result = node.tasks().forkTask(attempt);
+        while (!node.tasks().awaitDone(result, POLL_INTERVAL)) {
+            checkWorker();
+        }
+        return result;
+    }
+
+    /** Throws {@code error} unless the call should be retried. */
+    private void recordFailure(ApiException error, long attemptNanoTime) {
+        lastError = error;
+        failureNanoTime = node.scheduler().getNanoTime();
+        boolean isTimeout = Rpc.isUnreachable(error) && node.tasks().hasElapsed(attemptNanoTime, MIN_TIMEOUT);
+        timeoutCount += isTimeout ? 1 : 0;
+        // The caller bisects a call whose error may concern one of its chunks.
+        boolean isRetried = rowFileSliceCount == 0
+                ? isTimeout && timeoutCount < MAX_TIMEOUT_COUNT
+                : (rowFileSliceCount == indexes.size()
+                                || Rpc.isUnreachable(error)
+                                || error.getCode() == ErrorCode.OVERLOADED)
+                        && (timeoutCount < MAX_TIMEOUT_COUNT || !sources.isLocalNodeAtFault());
+        if (!isRetried) {
+            throw error;
+        }
+    }
+
+    /** Throws if the result is no longer worth waiting for. */
+    private void checkWorker() {
+        boolean isDown = node.catalogClient().hasHeartbeatTimedOut(worker);
+        if (rowFileSliceCount == 0) {
+            if (isDown && lastError != null) {
+                throw lastError;
+            }
+            return;
+        }
+        try {
+            sources.checkRowFiles(generation, indexes);
+        } catch (ApiException error) {
+            abortSignal.completeExceptionally(error);
+        }
+        if (abortSignal.isDone()) {
+            Tasks.joinUnwrapped(abortSignal);
+        }
+        Long deliveryNanoTime = lastDeliveryNanoTime.get();
+        long nanoTime = node.scheduler().getNanoTime();
+        long ageNanos = nanoTime - startNanoTime;
+        // A holder that delivers rows has twice the time.
+        long delayNanos =
+                deliveryNanoTime == null ? ageNanos : Math.clamp(nanoTime - deliveryNanoTime, ageNanos / 2, ageNanos);
+        boolean hasFailed = lastError != null && (deliveryNanoTime == null || deliveryNanoTime - failureNanoTime < 0);
+        if (hasFailed
+                || isDown
+                || delayNanos > MIN_REPORTED_DELAY.toNanos()
+                || node.catalogClient().isSlow(worker)) {
+            sources.getReporter()
+                    .reportWait(
+                            new HolderReport.Wait(worker, sources.isLocalNodeAtFault() ? 0 : delayNanos, hasFailed));
+        }
+    }
+}
