@@ -181,7 +181,14 @@ final class BalancePlanner {
             return source.copysets.stream()
                     .map(copyset -> new Route(copyset, source.name))
                     .filter(route -> canMove(route, target.name))
-                    .max(Comparator.comparingInt(route -> getBlobs(route).size()));
+                    .max(Comparator.<Route, Boolean>comparing(route -> hasCopyset(route, target.name))
+                            .thenComparingInt(route -> getBlobs(route).size()));
+        }
+
+        /** Returns whether the copyset exists to which {@code route} moves the files of {@code target}. */
+        private boolean hasCopyset(Route route, String target) {
+            return blobsByCopyset.containsKey(
+                    route.replaceSource(route.copyset, target).stream().sorted().toList());
         }
 
         private Deque<Blob> getBlobs(Route route) {
