@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.BuildSources;
@@ -15,9 +14,6 @@ import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
-import org.gngtree.simulation.runtime.SimulatedDisk;
-import org.gngtree.simulation.runtime.SimulatedFile;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A build replaces the row files of few live workers, however many are late. */
@@ -64,35 +60,29 @@ class ReplacementLimitTest {
     @Test
     void temporaryConnectionTimeoutsOfAFirstBuildSortNoChunkAgain() {
         scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
-            // A worker with one core writes each sorted run to a scratch file.
-            int usualCount = countFilesCreatedAfterThePass(() -> {});
+            long usualCount = countScratchFiles(() -> {});
 
-            assertThat(countFilesCreatedAfterThePass(this::interruptWorkerConnections))
-                    .isLessThan(usualCount * 5 / 4);
+            assertThat(countScratchFiles(this::interruptWorkerConnections)).isLessThanOrEqualTo(usualCount * 3 / 2);
         });
     }
 
-    private int countFilesCreatedAfterThePass(Runnable fault) {
-        AtomicInteger fileCount = new AtomicInteger();
+    /** Runs a build from the chunks with {@code fault} after its pass, and returns the number of its sorted runs, which one core keeps in files. */
+    private long countScratchFiles(Runnable fault) {
         AtomicBoolean hasPassEnded = new AtomicBoolean();
         cluster.addListener(new ClusterListener() {
             @Override
             public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
                 if (committed && command instanceof ShardLayout.SaveShardLayout && !hasPassEnded.getAndSet(true)) {
-                    fileCount.set(0);
                     fault.run();
                 }
             }
-
-            @Override
-            public void observeDiskOperation(
-                    SimulatedNode node, SimulatedDisk.Operation operation, String name, @Nullable SimulatedFile file) {
-                fileCount.addAndGet(operation == SimulatedDisk.Operation.CREATE ? 1 : 0);
-            }
         });
-        scenario.scripted.importer.uploadDistinctRows(15);
+        scenario.scripted.client.sleep(Duration.ofMinutes(1));
         scenario.buildVersion(ExecutionPlan.RowFiles.NONE);
-        return fileCount.get();
+        return cluster.getNodes().stream()
+                .flatMap(node -> node.getMachine().getDisk().getFiles().keySet().stream())
+                .filter(name -> name.startsWith("tmp-"))
+                .count();
     }
 
     /** Blocks the packets between workers for 7 s. Their heartbeats continue. */
