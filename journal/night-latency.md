@@ -41,3 +41,16 @@ idle, 10 queries a second, and a burst of 10 every 3 s. The programs alternated,
 The rebuild now pays for the prints while it runs; before, they ended after it. A larger share for the expensive class was not tried, because it would let large range queries slow a build too.
 
 **A wrong guess.** I expected the build's reservations to page out the serving codes at this ratio of rows to heap. The shard cache only grew, from 275 MB to its limit.
+
+## The serving codes during a night
+
+**That guess was right after all.** The local worker had no peers, and so fewer sorts. On 60 machines with 10M rows each, a build reserved up to 690 MB of a heap of 2,300, and the searches of a backlog 230 more. The shard
+cache yields above 5/8 of the heap, least recently used first, so it fell from 630 to 480 MB. Searches then paged their codes, and saturated the core. The build got 2 to 4% of it, and neither returned its memory nor let the codes
+be reloaded, which was background work. One worker with 13M rows stayed so for five minutes under the standard load alone, and the night took 540 s.
+
+| Change, all made at once | Reason |
+|---|---|
+| The indexes of a running build are evicted before any serving codes are paged out | They kept their memory, and the serving codes could not return. They are evicted whole, because a load after the switch is cheaper than paged searches |
+| Serving indexes yield to builds and searches only above 13/16 of the heap | That holds 945 MB beside the peak above, and stays below the 7/8 that all pools may take anyway |
+| Paged-out serving codes in use are reloaded as expensive query work | Background work queues behind the build's tasks |
+| Before its commit, a build's indexes are loaded only up to half of the heap | The next sort evicted the others, and they were read again. A live heap above 65% also keeps the collector marking |

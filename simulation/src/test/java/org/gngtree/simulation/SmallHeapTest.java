@@ -151,6 +151,34 @@ class SmallHeapTest {
         });
     }
 
+    /** The serving version takes 3/10 of the heap, as with 10M rows of 64 dimensions per worker and 4 GiB. */
+    @Test
+    void servingCodesOutlastTheNextVersionAndTheMemoryOfItsBuild() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 24 * TENTH_HEAP_ROW_COUNT);
+            scripted.client.sleep(Duration.ofSeconds(10));
+            MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
+            long servingBytes = getResidentBytes(budget);
+
+            long buildId = submitBuild(scripted, 2);
+            while (getResidentBytes(budget) < servingBytes * 12 / 10) {
+                scripted.client.sleep(Duration.ofMillis(1));
+            }
+            long otherBytes = budget.listUsage().stream()
+                            .mapToLong(MemoryBudget.Usage::reservedBytes)
+                            .sum()
+                    - getResidentBytes(budget);
+            // Without the next version, all pools then hold 3/4 of the heap.
+            budget.reserveBytes(MemoryPool.SMALL_SEARCHES, 6 * HEAP_BYTES - servingBytes - otherBytes)
+                    .close();
+
+            assertThat(getResidentBytes(budget)).isGreaterThanOrEqualTo(servingBytes);
+            awaitCommit(scripted, buildId);
+            requireAnswers(scripted, 2);
+        });
+    }
+
     /** Two versions take a third of the heap, as they do with 5M rows of 64 dimensions per worker and 4 GiB. */
     @Test
     void bothVersionsStayResidentDuringARebuild() {

@@ -67,12 +67,21 @@ public final class MemoryBudget {
     }
 
     /** Returns how many bytes {@link MemoryPool#SHARD_CACHE} may hold now. */
-    public synchronized long getShardCacheCapacity() {
+    public long getShardCacheCapacity() {
+        return getShardCacheCapacity(MemoryPool.BORROWING_FRACTION);
+    }
+
+    /** The same for {@link MemoryPool#UPCOMING_FRACTION} or {@link MemoryPool#SERVING_FRACTION}. */
+    public synchronized long getShardCacheCapacity(double heapFraction) {
         PoolState cache = getState(MemoryPool.SHARD_CACHE);
         long manifestBytes = getState(MemoryPool.MANIFEST_CACHE).reservedBytes
                 - getFractionBytes(MemoryPool.UNCHARGED_MANIFEST_FRACTION);
         long otherBytes = totalReservedBytes - cache.reservedBytes + Math.max(0, manifestBytes);
-        long unusedBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION) - otherBytes;
+        long maxTotalBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION);
+        for (Map.Entry<MemoryPool, PoolState> pool : pools.entrySet()) {
+            maxTotalBytes += pool.getKey().isBuildOrSearch() ? pool.getValue().reservedBytes : 0;
+        }
+        long unusedBytes = Math.min(maxTotalBytes, getFractionBytes(heapFraction)) - otherBytes;
         return Math.clamp(unusedBytes, cache.maxChargedBytes, cache.limitBytes);
     }
 

@@ -70,7 +70,16 @@ public enum MemoryPool {
     static final double OWN_SHARD_CACHE_FRACTION = 3.0 / 16;
 
     /** The shard cache exceeds its own part only while all reservations together stay within this. */
-    static final double BORROWING_FRACTION = 5.0 / 8;
+    public static final double BORROWING_FRACTION = 5.0 / 8;
+
+    /**
+     * The same for the indexes that this worker answers from, as far as {@link #isBuildOrSearch} pools take the difference. Searches without
+     * their codes saturate the worker, so its build would never return that memory. See journal/night-latency.md.
+     */
+    public static final double SERVING_FRACTION = 13.0 / 16;
+
+    /** The same for loading the indexes of a running build. It leaves room for {@link #SORTS}, which would evict them again. */
+    public static final double UPCOMING_FRACTION = 1.0 / 2;
 
     /** The largest subtree that one worker builds. */
     public static final double SUBTREE_FRACTION = 1.0 / 16;
@@ -101,6 +110,14 @@ public enum MemoryPool {
     MemoryPool(double limitFraction, int guaranteedMebibytes) {
         this.limitFraction = limitFraction;
         this.guaranteedBytes = (long) guaranteedMebibytes << 20;
+    }
+
+    /** Returns whether the pool holds the working memory of a build or of this worker's interactive searches. */
+    boolean isBuildOrSearch() {
+        return switch (this) {
+            case BUILD_TASKS, BUILD_CACHE, INDEX_IMAGES, SORTS, SMALL_SEARCHES, BATCH_SEARCHES -> true;
+            default -> false;
+        };
     }
 
     /** Returns whether work can proceed without this pool, so that it never admits a reservation above its limit. */

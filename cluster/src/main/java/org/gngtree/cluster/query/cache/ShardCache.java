@@ -36,7 +36,7 @@ import org.gngtree.core.shard.ShardIndex;
  *
  * <p>The indexes that the worker answers for are loaded in advance, so that a new version is ready before it takes traffic.
  * Its other replicas, the standby indexes, are loaded while they leave room for the next version, and otherwise on demand.
- * They are evicted first, so hedged calls do not displace what the worker's own calls need.
+ * They are evicted first, so hedged calls do not displace what the worker's own calls need. The indexes of a running build follow them.
  *
  * <p>An index that does not fit has its codes paged out. If it does not fit even then, it serves only the searches that waited for it.
  * Evicting the least recently used one instead would make queries that need more than the cache reread every file. See journal/worker-memory.md.
@@ -118,7 +118,17 @@ public final class ShardCache {
 
     /** Loads index {@code name} as background work, if it fits without evicting one that queries use. */
     void preloadShard(String name) {
-        preloads.computeShared(name, () -> matchesEntry(name, entry -> !entry.shard.isPagedOut()) || tryPreload(name));
+        preloadShard(name, roles.isPublished(name) ? MemoryPool.BORROWING_FRACTION : MemoryPool.UPCOMING_FRACTION);
+    }
+
+    /** Like {@link #preloadShard(String)}, for a build whose other tasks have ended. */
+    void preloadShardForCommit(String name) {
+        preloadShard(name, MemoryPool.BORROWING_FRACTION);
+    }
+
+    private void preloadShard(String name, double heapFraction) {
+        preloads.computeShared(
+                name, () -> matchesEntry(name, entry -> !entry.shard.isPagedOut()) || tryPreload(name, heapFraction));
     }
 
     /** Loads the indexes that are about to be searched, and evicts those of other versions once they are idle. */
@@ -138,20 +148,31 @@ public final class ShardCache {
                 .forEachOrdered(rank -> preloadShard(rank.getKey()));
     }
 
-    private boolean tryPreload(String name) {
+    private boolean tryPreload(String name, double heapFraction) {
         long byteCount = estimateBytes(name);
         boolean isPreferred = roles.isPreferred(name);
+        boolean isServing = roles.isServing(name);
+        boolean isInUse = matchesEntry(name, entry -> !isIdle(entry));
+        BooleanSupplier lacksRoom = () -> !fitsShare(
+                byteCount,
+                isPreferred ? 1 : STANDBY_LOAD_SHARE,
+                isServing ? MemoryPool.SERVING_FRACTION : heapFraction);
         if (isPreferred) {
             evictIdleStandbyEntries(byteCount);
-            if (matchesEntry(name, entry -> !isIdle(entry))) {
-                pageOutEntries(entry -> isUnusedFor(entry, CODE_IDLE_TIMEOUT), () -> !fitsShare(byteCount, 1));
-            }
         }
-        return fitsShare(byteCount, isPreferred ? 1 : STANDBY_LOAD_SHARE)
+        if (isServing && isInUse) {
+            evictEntries(this::isUpcoming, lacksRoom);
+        }
+        if (isPreferred && isInUse) {
+            pageOutEntries(entry -> isUnusedFor(entry, CODE_IDLE_TIMEOUT), lacksRoom);
+        }
+        // Searches that read paged-out codes can starve background work, which would then never end their overload.
+        Scheduler.WorkClass workClass =
+                isServing && isInUse ? Scheduler.WorkClass.EXPENSIVE_QUERY : Scheduler.WorkClass.BACKGROUND;
+        return !lacksRoom.getAsBoolean()
                 && Tasks.tryAction(
                         "Loading " + name,
-                        () -> insertEntry(loadEntry(name, Scheduler.WorkClass.BACKGROUND))
-                                .close());
+                        () -> insertEntry(loadEntry(name, workClass)).close());
     }
 
     private void serveWaiters(String name) {
@@ -227,10 +248,15 @@ public final class ShardCache {
     /** Evicts what is worth less than index {@code name}, and returns whether that fits. */
     private boolean makeRoom(String name) {
         long byteCount = estimateBytes(name);
-        BooleanSupplier lacksRoom = () -> !fitsShare(byteCount, 1);
+        boolean isServing = roles.isServing(name);
+        BooleanSupplier lacksRoom =
+                () -> !fitsShare(byteCount, 1, isServing ? MemoryPool.SERVING_FRACTION : MemoryPool.BORROWING_FRACTION);
         evictIdleStandbyEntries(byteCount);
         if (roles.isPreferred(name)) {
             evictEntries(entry -> !roles.isPreferred(entry.name), lacksRoom);
+        }
+        if (isServing) {
+            evictEntries(this::isUpcoming, lacksRoom);
         }
         return !lacksRoom.getAsBoolean();
     }
@@ -238,30 +264,37 @@ public final class ShardCache {
     /** Pages out the codes of {@code loaded}, and those of as many others as necessary. Returns whether it then fits. */
     private boolean makeRoomWithoutCodes(Entry loaded) {
         pageOutEntry(loaded);
-        BooleanSupplier lacksRoom = () -> exceedsCapacity(loaded.shard.getMemoryBytes());
+        BooleanSupplier lacksRoom = () -> exceedsCapacity(loaded.shard.getMemoryBytes(), MemoryPool.SERVING_FRACTION);
+        evictEntries(this::isUpcoming, lacksRoom);
         pageOutEntries(
                 entry -> roles.isPreferred(loaded.name) || !roles.isPreferred(entry.name) || isIdle(entry), lacksRoom);
         evictEntries(this::isIdle, lacksRoom);
         return !lacksRoom.getAsBoolean();
     }
 
-    private boolean exceedsCapacity(long addedBytes) {
-        return sumEntryBytes() + addedBytes > node.memory().getShardCacheCapacity();
+    private boolean exceedsCapacity(long addedBytes, double heapFraction) {
+        return sumEntryBytes() + addedBytes > node.memory().getShardCacheCapacity(heapFraction);
     }
 
     private void returnBorrowedMemory() {
-        BooleanSupplier exceedsCapacity = () -> exceedsCapacity(0);
-        if (exceedsCapacity.getAsBoolean()) {
-            evictEntries(entry -> !roles.isPreferred(entry.name), exceedsCapacity);
-            pageOutEntries(_ -> true, exceedsCapacity);
-            evictEntries(_ -> true, exceedsCapacity);
-        }
+        BooleanSupplier exceedsCapacity = () -> exceedsCapacity(0, MemoryPool.BORROWING_FRACTION);
+        evictEntries(entry -> isIdle(entry) && !roles.isPreferred(entry.name), exceedsCapacity);
+        evictEntries(this::isUpcoming, exceedsCapacity);
+        pageOutEntries(entry -> !roles.isPreferred(entry.name), exceedsCapacity);
+        BooleanSupplier exceedsServingCapacity = () -> exceedsCapacity(0, MemoryPool.SERVING_FRACTION);
+        evictEntries(entry -> !roles.isPreferred(entry.name), exceedsServingCapacity);
+        pageOutEntries(_ -> true, exceedsServingCapacity);
+        evictEntries(_ -> true, exceedsServingCapacity);
+    }
+
+    private boolean isUpcoming(Entry entry) {
+        return !roles.isPublished(entry.name) && roles.isPreferred(entry.name);
     }
 
     private void evictIdleStandbyEntries(long requiredBytes) {
         evictEntries(
                 entry -> isIdle(entry) && !roles.isPreferred(entry.name),
-                () -> !fitsShare(requiredBytes, STANDBY_KEEP_SHARE));
+                () -> !fitsShare(requiredBytes, STANDBY_KEEP_SHARE, MemoryPool.BORROWING_FRACTION));
     }
 
     /** Evicts the unused entries that match {@code filter}, least recently used first, while {@code condition} holds. */
@@ -278,6 +311,9 @@ public final class ShardCache {
 
     /** Like {@link #evictEntries}, but frees only the codes, also of entries in use. */
     private void pageOutEntries(Predicate<Entry> filter, BooleanSupplier condition) {
+        if (!condition.getAsBoolean()) {
+            return;
+        }
         for (Entry entry : listEntriesByLastUse()) {
             if (!entry.shard.isPagedOut() && condition.getAsBoolean() && filter.test(entry)) {
                 pageOutEntry(entry);
@@ -332,9 +368,9 @@ public final class ShardCache {
         return node.tasks().hasElapsed(entry.lastUseNanoTime, duration);
     }
 
-    private boolean fitsShare(long addedBytes, double share) {
+    private boolean fitsShare(long addedBytes, double share, double heapFraction) {
         return residentBytes.get() + addedBytes
-                <= Math.min((long) (budgetBytes * share), node.memory().getShardCacheCapacity());
+                <= Math.min((long) (budgetBytes * share), node.memory().getShardCacheCapacity(heapFraction));
     }
 
     /** A file whose build this worker's catalog lacks counts with its own size until it is loaded. */

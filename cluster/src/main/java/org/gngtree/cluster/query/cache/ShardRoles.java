@@ -51,6 +51,11 @@ public final class ShardRoles {
         return getReplicaRank(name) == 0;
     }
 
+    /** Returns whether this worker answers the queries of a latest version for shard {@code name}. */
+    boolean isServing(String name) {
+        return isPublished(name) && isPreferred(name);
+    }
+
     /** Returns how many replicas of shard {@code name} a query of the latest version tries before this worker, or {@link #NO_RANK}. */
     int getReplicaRank(String name) {
         Catalog catalog = node.getCatalog();
