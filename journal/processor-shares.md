@@ -89,6 +89,7 @@ as expensive. Each class takes turns within itself, and may use whatever the oth
 | Heartbeats, messages and HTTP | Normal | |
 | Cheap searches | Normal for 60% of the cores, nice 13 beyond that | Cores + 5 |
 | Expensive searches, index loads and large merges | Normal for 15% of the cores, nice 13 beyond that | Cores + 1 for searches |
+| Batches of 64 or more queries | Nice 3 for 40% of the cores, nice 13 beyond that | Cores + 1 |
 | Bulk transfers | Nice 5 | |
 | Builds, imports and scrubbing; the JIT compiler | Nice 7 | Cores + 1, and up to 4 for scrubbing |
 
