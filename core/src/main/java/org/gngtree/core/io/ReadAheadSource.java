@@ -17,10 +17,16 @@ public final class ReadAheadSource implements ByteSource {
     private long windowPosition;
 
     public ReadAheadSource(ByteSource source) throws IOException {
+        this(source, AlignedBuffer.CAPACITY_BYTES);
+    }
+
+    /** Reads at most {@code maxWindowBytes} at once, which suits a caller that skips most of the file. */
+    public ReadAheadSource(ByteSource source, int maxWindowBytes) throws IOException {
         this.source = source;
         size = source.getSize();
         aligned = AlignedBuffer.acquire();
-        window = aligned.createView().limit(0);
+        ByteBuffer view = aligned.createView();
+        window = view.slice(0, Math.min(maxWindowBytes, view.capacity())).limit(0);
     }
 
     @Override

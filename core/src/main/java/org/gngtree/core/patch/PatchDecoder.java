@@ -1,5 +1,6 @@
 package org.gngtree.core.patch;
 
+import org.gngtree.core.io.ReadAheadSource;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -36,15 +37,20 @@ public final class PatchDecoder {
         int maxRowCount = Math.toIntExact(directory.summary().getRowCount());
         table = new CodeTable(
                 new CodeFrame(dimension, 0).getColumnCount(), maxRowCount + PatchEncoder.countMaxArrivals(maxRowCount));
-        IndexLayout layout = IndexLayout.readFrom(base, directory, (frame, position) -> {
-            base.readFully(position, ByteBuffer.wrap(allocateFrame(frame.getSize()), 0, frame.getSize()));
-            table.loadFrame(frame, frameBytes, baseRowCount);
-            baseRowCount += frame.getRowCount();
-        });
         int firstRow = 0;
-        for (IndexLayout.Segment segment : layout.listSegments()) {
+        for (IndexLayout.Segment segment : loadCodes(base, directory).listSegments()) {
             table.setIds(firstRow, segment.ids());
             firstRow += segment.ids().length;
+        }
+    }
+
+    private IndexLayout loadCodes(ByteSource base, IndexDirectory directory) throws IOException {
+        try (ByteSource buffered = new ReadAheadSource(base)) {
+            return IndexLayout.readFrom(buffered, directory, (frame, position) -> {
+                buffered.readFully(position, ByteBuffer.wrap(allocateFrame(frame.getSize()), 0, frame.getSize()));
+                table.loadFrame(frame, frameBytes, baseRowCount);
+                baseRowCount += frame.getRowCount();
+            });
         }
     }
 

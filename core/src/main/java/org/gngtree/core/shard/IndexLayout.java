@@ -1,5 +1,6 @@
 package org.gngtree.core.shard;
 
+import org.gngtree.core.io.ReadAheadSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -20,9 +21,14 @@ import org.gngtree.core.io.SectionReader;
  * @param dimension of the rows
  */
 public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
+    /** Covers the small frames between the codes of two segments, which would take four reads. */
+    private static final int SPARSE_WINDOW_BYTES = 32 << 10;
+
     /** Reads and verifies the nodes and the ids, but not the codes. */
     public static IndexLayout readFrom(ByteSource source, String instanceId) throws IOException {
-        return readFrom(source, IndexDirectory.readFrom(source, instanceId), (_, _) -> {});
+        try (ByteSource buffered = new ReadAheadSource(source, SPARSE_WINDOW_BYTES)) {
+            return readFrom(buffered, IndexDirectory.readFrom(buffered, instanceId), (_, _) -> {});
+        }
     }
 
     /** Also passes each of the segments to {@code visitor} when the sequential read of {@code source} reaches it. */
