@@ -27,6 +27,9 @@ public final class PatchTransfer {
             AssembleRequest.class,
             Boolean.class);
 
+    /** A builder waits for four short steps on two workers, each of which would queue in the background pool behind work that takes seconds. */
+    private static final Scheduler.WorkClass WORK_CLASS = Scheduler.WorkClass.SOURCE;
+
     private final NodeContext node;
     private final BlobStore store;
     private final BlobTransfer transfer;
@@ -67,7 +70,7 @@ public final class PatchTransfer {
                     IndexLayout layout = readBase(base, source -> IndexLayout.readFrom(source, base.name()));
                     patch.set(store.streamBlob(
                             index.name(),
-                            Scheduler.WorkClass.BACKGROUND,
+                            WORK_CLASS,
                             source -> PatchEncoder.encodePatch(source, index.name(), layout)));
                 }
             });
@@ -89,7 +92,7 @@ public final class PatchTransfer {
                 byte[] patch = transfer.loadRemoteBytes(request.patch);
                 try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, request.memoryBytes)) {
                     PatchDecoder decoder = readBase(base, source -> new PatchDecoder(source, base.name()));
-                    file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
+                    file.writeContents(WORK_CLASS, output -> {
                         decoder.applyPatch(patch, output);
                         return true;
                     });
@@ -106,7 +109,7 @@ public final class PatchTransfer {
 
     /** A base that hangs must not keep its reservations, or stop a replication that does not need it. */
     private <T> T readBase(Blob base, BlobStore.FileReader<T> reader) {
-        return store.runAbandonableRead(_ -> store.streamBlob(base.name(), Scheduler.WorkClass.BACKGROUND, reader));
+        return store.runAbandonableRead(_ -> store.streamBlob(base.name(), WORK_CLASS, reader));
     }
 
     private record AssembleRequest(Blob index, Blob base, Blob patch, long memoryBytes) {}
