@@ -2,6 +2,7 @@ package org.gngtree.cluster.storage;
 
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -35,11 +36,15 @@ public final class PatchTransfer {
     private final BlobTransfer transfer;
     private final BlobReplicator replicator;
 
+    /** More concurrent patches would only hold memory that the indexes of queries need. */
+    private final Semaphore permits;
+
     public PatchTransfer(NodeContext node, BlobStore store, BlobTransfer transfer, BlobReplicator replicator) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
         this.replicator = replicator;
+        permits = new Semaphore(node.scheduler().getCoreCount() + 1, /* fair= */ true);
         node.rpc().registerHandler(ASSEMBLE, this::handleRequest);
     }
 
@@ -66,13 +71,13 @@ public final class PatchTransfer {
         AtomicReference<Optional<byte[]>> patch = new AtomicReference<>(Optional.empty());
         if (store.hasBlob(base) && base.replicas().size() > 1) {
             Tasks.tryAction("Encoding a patch for " + index.name(), () -> {
-                try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, memoryBytes)) {
+                runInSlot(memoryBytes, () -> {
                     IndexLayout layout = readBase(base, source -> IndexLayout.readFrom(source, base.name()));
                     patch.set(store.streamBlob(
                             index.name(),
                             WORK_CLASS,
                             source -> PatchEncoder.encodePatch(source, index.name(), layout)));
-                }
+                });
             });
         }
         return Objects.requireNonNull(patch.get());
@@ -90,13 +95,13 @@ public final class PatchTransfer {
         try (TemporaryFile file = store.createTemporaryFile(request.index.size())) {
             try (var _ = node.memory().reserveBytes(MemoryPool.TRANSFERS, request.patch.size())) {
                 byte[] patch = transfer.loadRemoteBytes(request.patch);
-                try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, request.memoryBytes)) {
+                runInSlot(request.memoryBytes, () -> {
                     PatchDecoder decoder = readBase(base, source -> new PatchDecoder(source, base.name()));
                     file.writeContents(WORK_CLASS, output -> {
                         decoder.applyPatch(patch, output);
                         return true;
                     });
-                }
+                });
             }
             if (!file.matchesBlob(request.index)) {
                 // The check marks a damaged base, which still serves queries, so that it is fetched again.
@@ -105,6 +110,15 @@ public final class PatchTransfer {
             }
             file.commitAs(request.index.name());
         }
+    }
+
+    private void runInSlot(long memoryBytes, Runnable work) {
+        Tasks.runWithPermit(permits, () -> {
+            try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, memoryBytes)) {
+                work.run();
+                return true;
+            }
+        });
     }
 
     /** A base that hangs must not keep its reservations, or stop a replication that does not need it. */
