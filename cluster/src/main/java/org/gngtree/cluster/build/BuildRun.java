@@ -180,6 +180,9 @@ final class BuildRun implements AutoCloseable {
                     shards.addShard(index, result);
                     reportShardProgress(plan);
                 });
+        dispatcher.limitWorkerWeight(workspace
+                .getInput()
+                .computeLoadLimit(node.peers().listTargetWorkers().size()));
         dispatcher.postponeSpeculationWhile(pass::isReplacingRowFiles);
         dispatcher.runSpecs(specs, () -> {
             checkActive();

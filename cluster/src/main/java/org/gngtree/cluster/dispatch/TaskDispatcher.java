@@ -46,6 +46,7 @@ public final class TaskDispatcher<R> {
     /** A worker counts as lagging below this multiple of the mean started weight. */
     private static final double LAGGING_WEIGHT_RATIO = 0.9;
 
+    private static final double DEFAULT_MAX_WEIGHT_RATIO = 1.3;
     private static final int MAX_FAILURE_COUNT = 5;
     private static final int MAX_CONCURRENT_ATTEMPT_COUNT = 3;
 
@@ -72,6 +73,7 @@ public final class TaskDispatcher<R> {
     private final CallDurations durations = new CallDurations();
 
     private HedgePolicy speculation = SPECULATION;
+    private double maxWeightRatio = DEFAULT_MAX_WEIGHT_RATIO;
     private double meanTaskWeight;
     private long totalStartedWeight;
     private int unfinishedCount;
@@ -139,6 +141,11 @@ public final class TaskDispatcher<R> {
         speculation = new HedgePolicy(SPECULATION.minDelay(), SPECULATION.medianFactor(), maxDelay);
     }
 
+    /** Lets a worker take others' tasks only up to {@code ratio} times the mean weight, which bounds the imbalance of disks and queries. */
+    public void limitWorkerWeight(double ratio) {
+        maxWeightRatio = ratio;
+    }
+
     /** Runs tasks of equal weight on any worker. */
     public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
         runSpecs(
@@ -157,7 +164,7 @@ public final class TaskDispatcher<R> {
             return;
         }
         refreshWorkers();
-        queues.addTasks(specs.stream().map(Task::new).toList());
+        queues.addTasks(specs.stream().map(Task::new).toList(), maxWeightRatio);
         meanTaskWeight = specs.stream().mapToLong(TaskSpec::weight).average().orElseThrow();
         unfinishedCount = specs.size();
         fillAllSlots();

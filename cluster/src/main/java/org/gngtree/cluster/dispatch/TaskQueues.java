@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * else one that it steals. Not thread-safe.
  */
 final class TaskQueues {
-    /** A worker takes others' tasks only up to this multiple of the mean weight, which bounds the imbalance of disks and queries. */
-    private static final double MAX_WEIGHT_RATIO = 1.3;
-
     private final boolean allowsStealing;
     private final Map<String, WorkerState> workers = new TreeMap<>();
     private final Deque<Task> orphanedTasks = new ArrayDeque<>();
     private List<String> availableWorkers = List.of();
-    private long maxWorkerWeight;
+
+    /** The available workers share it equally, so the limit of each rises when one is lost. */
+    private double maxTotalWeight;
+
     private int queuedCount;
     private boolean hasUnrestrictedTasks;
 
@@ -48,7 +48,7 @@ final class TaskQueues {
     }
 
     /** Queues the tasks from the heaviest down, each on its preferred worker, or else on the allowed one with the least weight so far. Call it once. */
-    void addTasks(List<Task> tasks) {
+    void addTasks(List<Task> tasks, double maxWeightRatio) {
         Map<String, Long> weights = new LinkedHashMap<>();
         availableWorkers.forEach(name -> weights.put(name, 0L));
         List<Task> sorted = tasks.stream()
@@ -66,8 +66,8 @@ final class TaskQueues {
             worker.map(name -> getWorker(name).queue).orElse(orphanedTasks).add(task);
             addVictims(task, worker.orElse(null));
         }
-        long totalWeight = tasks.stream().mapToLong(task -> task.weight).sum();
-        maxWorkerWeight = (long) Math.ceil(MAX_WEIGHT_RATIO * totalWeight / availableWorkers.size());
+        maxTotalWeight =
+                maxWeightRatio * tasks.stream().mapToLong(task -> task.weight).sum();
         queuedCount = tasks.size();
     }
 
@@ -170,6 +170,6 @@ final class TaskQueues {
     }
 
     private boolean isWithinLimit(WorkerState worker, Task task) {
-        return worker.startedWeight + task.weight <= maxWorkerWeight;
+        return worker.startedWeight + task.weight <= Math.ceil(maxTotalWeight / availableWorkers.size());
     }
 }

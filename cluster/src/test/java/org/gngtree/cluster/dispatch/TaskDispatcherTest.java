@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -126,6 +127,24 @@ class TaskDispatcherTest {
         assertThat(results).containsEntry(3, "worker-0");
     }
 
+    @Test
+    void stealsOnlyUpToTheWeightLimit() {
+        List<TaskSpec> specs = IntStream.range(0, 32)
+                .mapToObj(index -> new TaskSpec(index, 1, "worker-" + index % 2, null))
+                .toList();
+        AtomicInteger finishedCount = new AtomicInteger();
+
+        Map<Integer, String> results =
+                runTasks(2, specs, dispatcher -> dispatcher.limitWorkerWeight(1.125), (worker, _) -> {
+                    stallOn("worker-0", worker);
+                    if (finishedCount.incrementAndGet() == 18) {
+                        scheduler.startTimer(Duration.ofMillis(300)).thenRun(() -> stallEnd.complete(true));
+                    }
+                });
+
+        assertThat(results.values()).filteredOn("worker-1"::equals).hasSize(18);
+    }
+
     private void stallOn(String stalledWorker, String worker) {
         if (worker.equals(stalledWorker)) {
             stallEnd.join();
@@ -141,24 +160,32 @@ class TaskDispatcherTest {
                 behavior);
     }
 
-    /** Returns the result of each task, after checking that none was delivered twice. */
     private Map<Integer, String> runTasks(int workerCount, List<TaskSpec> specs, BiConsumer<String, Integer> behavior) {
+        return runTasks(workerCount, specs, _ -> {}, behavior);
+    }
+
+    /** Returns the result of each task, after checking that none was delivered twice. */
+    private Map<Integer, String> runTasks(
+            int workerCount,
+            List<TaskSpec> specs,
+            Consumer<TaskDispatcher<String>> configurer,
+            BiConsumer<String, Integer> behavior) {
         SequencedMap<String, Integer> slotCounts = new TreeMap<>();
         IntStream.range(0, workerCount).forEach(index -> slotCounts.put("worker-" + index, 2));
         Map<Integer, String> results = new TreeMap<>();
-        new TaskDispatcher<String>(
-                        scheduler,
-                        () -> slotCounts,
-                        _ -> false,
-                        StragglerMonitor.NONE,
-                        /* allowsStealing= */ true,
-                        (worker, index) -> {
-                            behavior.accept(worker, index);
-                            return worker;
-                        },
-                        (index, worker) ->
-                                assertThat(results.put(index, worker)).isNull())
-                .runSpecs(specs, () -> {});
+        TaskDispatcher<String> dispatcher = new TaskDispatcher<>(
+                scheduler,
+                () -> slotCounts,
+                _ -> false,
+                StragglerMonitor.NONE,
+                /* allowsStealing= */ true,
+                (worker, index) -> {
+                    behavior.accept(worker, index);
+                    return worker;
+                },
+                (index, worker) -> assertThat(results.put(index, worker)).isNull());
+        configurer.accept(dispatcher);
+        dispatcher.runSpecs(specs, () -> {});
         return results;
     }
 }

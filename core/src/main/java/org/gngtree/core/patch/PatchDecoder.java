@@ -1,6 +1,5 @@
 package org.gngtree.core.patch;
 
-import org.gngtree.core.io.ReadAheadSource;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import org.gngtree.core.codes.CodeFrame;
 import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.io.ReadAheadSource;
 import org.gngtree.core.shard.IdColumn;
 import org.gngtree.core.shard.IndexDirectory;
 import org.gngtree.core.shard.IndexLayout;

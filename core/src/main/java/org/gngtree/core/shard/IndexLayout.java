@@ -1,6 +1,5 @@
 package org.gngtree.core.shard;
 
-import org.gngtree.core.io.ReadAheadSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -13,6 +12,7 @@ import org.gngtree.core.codes.CodeFrame;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.gng.RowGroups;
+import org.gngtree.core.io.ReadAheadSource;
 import org.gngtree.core.io.SectionReader;
 
 /**

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SubtreePlacement {
     /** A worker gives subtrees away above this multiple of its share. */
-    private static final double MAX_LOAD_FACTOR = 1.03;
+    static final double MAX_LOAD_FACTOR = 1.03;
 
     /** With a smaller fraction of its rows on every worker, a subtree is placed with its neighbours instead. */
     private static final double MIN_LOCAL_FRACTION = 0.1;

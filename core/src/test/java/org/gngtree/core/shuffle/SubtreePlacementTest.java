@@ -90,8 +90,19 @@ class SubtreePlacementTest {
 
     @Test
     void workerWithoutRowsOrSpeedGetsAnEvenShare() {
-        assertThat(WorkerShares.computeWeights(new double[] {4, 4, 0, 4}, new double[] {90, 90, 0, 10}))
+        assertThat(WorkerShares.computeWeights(new double[] {4, 4, 0, 4}, new double[] {90, 90, 0, 10}, 1.3))
                 .containsOnly(1);
+    }
+
+    @Test
+    void workerWithManyShardsGetsAtMostATenthMoreRows() {
+        double[] speeds = {1, 1, 3};
+        double[] heldRowCounts = {100, 100, 130};
+
+        assertThat(WorkerShares.computeWeights(speeds, heldRowCounts, WorkerShares.computeLoadLimit(8))[2])
+                .isEqualTo(1.2);
+        assertThat(WorkerShares.computeWeights(speeds, heldRowCounts, WorkerShares.computeLoadLimit(30))[2])
+                .isBetween(1.05, 1.1);
     }
 
     @Test
@@ -107,7 +118,8 @@ class SubtreePlacementTest {
                         speeds,
                         Arrays.stream(sumLoads(previous, WORKER_COUNT))
                                 .asDoubleStream()
-                                .toArray()));
+                                .toArray(),
+                        1.3));
     }
 
     /** Each subtree has 80% of its rows on its previous worker, and 15% on the next one. */

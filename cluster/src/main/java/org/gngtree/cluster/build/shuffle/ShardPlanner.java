@@ -46,7 +46,7 @@ public final class ShardPlanner {
                 Arrays.stream(treeNodeIds)
                         .mapToLong(treeNodeId -> tree.getSpec(treeNodeId).rowCount())
                         .toArray(),
-                computeWeights(node.getCatalog(), workers, assignment));
+                computeWeights(node.getCatalog(), workers, assignment, input.computeLoadLimit(workers.size())));
         for (int worker = 0; worker < workers.size(); worker++) {
             NodeStatistics counts = assignment.decodeCounts(workers.get(worker));
             for (int treeNodeId : counts.listTreeNodeIds()) {
@@ -66,7 +66,8 @@ public final class ShardPlanner {
         return ShardLayout.fromPlan(ShardPlan.fromShards(tree, shards), builders);
     }
 
-    private static double[] computeWeights(Catalog catalog, List<String> workers, RowAssignment assignment) {
+    private static double[] computeWeights(
+            Catalog catalog, List<String> workers, RowAssignment assignment, double loadLimit) {
         double[] speeds = workers.stream()
                 .mapToDouble(worker -> measureSpeed(
                         catalog.members().get(worker), assignment.getWorkers().get(worker)))
@@ -75,7 +76,7 @@ public final class ShardPlanner {
                 .map(worker -> assignment.getWorkers().get(worker))
                 .mapToDouble(summary -> summary == null ? 0 : summary.clusteredRowCount())
                 .toArray();
-        return WorkerShares.computeWeights(speeds, heldRowCounts);
+        return WorkerShares.computeWeights(speeds, heldRowCounts, loadLimit);
     }
 
     /** Returns rows per nanosecond, or 0 if that is unknown. */

@@ -11,6 +11,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Hashes;
+import org.gngtree.core.shuffle.WorkerShares;
 
 /** What a build reads, and its parameters. Every node derives an equivalent value from the catalog. */
 public record BuildInput(
@@ -32,6 +33,11 @@ public record BuildInput(
                 specification.plan(),
                 Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount()),
                 build.resolveIndexFormat().hasColumns() ? BuildColumns.fromCatalog(catalog, build) : BuildColumns.NONE);
+    }
+
+    /** See {@link WorkerShares#computeLoadLimit}. */
+    public double computeLoadLimit(int workerCount) {
+        return WorkerShares.computeLoadLimit((double) rowCount / subtreeRowLimit / Math.max(1, workerCount));
     }
 
     /** Returns the target size of the rows of a shard. */
