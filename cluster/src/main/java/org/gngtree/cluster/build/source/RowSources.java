@@ -124,11 +124,8 @@ public final class RowSources {
 
     /** Returns whether the leader has marked this node as slow or replaced all its row files. The delays of its calls are then no evidence. */
     boolean isLocalNodeAtFault() {
-        BuildSources sources = requireSources(node.getCatalog());
         return node.catalogClient().isSlow(node.getName())
-                || (sources.findGeneration() > 0
-                        && sources.holders().contains(node.getName())
-                        && sources.listUsedShards(node.getName()::equals).isEmpty());
+                || getPlan(findGeneration(node.getCatalog())).isReplacedHolder(node.getName());
     }
 
     private ApiException createReplacementError() {

@@ -1,8 +1,10 @@
 package org.gngtree.cluster.build.source;
 
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ public final class SourcePlan {
     private final List<String> holders;
     private final List<List<Integer>> losses;
     private final BitSet lostShards;
+    private final Set<String> replacedHolders = new HashSet<>();
     private final List<Integer> partitionIndexes;
 
     /** Creates the plan that reads all of {@code chunkSlices}. */
@@ -43,6 +46,8 @@ public final class SourcePlan {
         holders = sources.holders();
         losses = sources.losses().subList(0, generation + 1);
         lostShards = sources.findLostShards(generation);
+        lostShards.stream().mapToObj(holders::get).forEach(replacedHolders::add);
+        listShards(_ -> true).forEach(shardIndex -> replacedHolders.remove(holders.get(shardIndex)));
         int chunkSliceCount = chunkSlices.size();
         IntStream.Builder indexes = IntStream.builder();
         IntStream.range(0, chunkSliceCount)
@@ -145,6 +150,11 @@ public final class SourcePlan {
     /** Returns the only worker that can read a clustered partition. */
     public String getHolder(int index) {
         return holders.get(getRowFileSlice(index).shardIndex());
+    }
+
+    /** Returns whether {@code worker} had row files of this build, and all of them are replaced. */
+    public boolean isReplacedHolder(String worker) {
+        return replacedHolders.contains(worker);
     }
 
     /** Returns the shards whose row files are read from a worker that matches {@code isSelected}. */

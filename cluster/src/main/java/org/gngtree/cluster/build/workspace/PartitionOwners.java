@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build.workspace;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -66,7 +67,8 @@ public final class PartitionOwners {
                 return List.of(plan.getHolder(index));
             }
             int sliceIndex = plan.getChunkSliceIndex(index);
-            List<String> replicas = node.peers().orderByHealth(getChunkReplicas(sliceIndex));
+            List<String> replicas =
+                    node.peers().orderByHealth(demoteReplacedHolders(plan, getChunkReplicas(sliceIndex)));
             return requireLiveReplica(sliceIndex, preferOwner(replicas, owners.get(index)));
         };
     }
@@ -98,6 +100,15 @@ public final class PartitionOwners {
                 .trackDeliveriesWith(lastDeliveryNanoTimes)
                 .abortOn(replacement)
                 .monitorStragglersWith(node.catalogClient().getSpeeds());
+    }
+
+    /** A straggler would otherwise delay the scan that replaces its row files. */
+    private static List<String> demoteReplacedHolders(SourcePlan plan, List<String> replicas) {
+        return replicas.isEmpty() || !plan.isReplacedHolder(replicas.getFirst())
+                ? replicas
+                : replicas.stream()
+                        .sorted(Comparator.comparing(plan::isReplacedHolder))
+                        .toList();
     }
 
     /** Each aggregator or relay would otherwise repeat the timeouts of its calls, for each of its own substitutes and halves. */
