@@ -1,9 +1,11 @@
 """Named tokens on a cluster with TLS, through the client and the command line."""
 
+import os
+import subprocess
 from datetime import datetime, timedelta, timezone
 
 import pytest
-from conftest import run_gngtree
+from conftest import LAUNCHER, run_gngtree
 
 import gngtree
 
@@ -50,6 +52,29 @@ def test_import_token_enrols_in_its_dataset_until_every_node_refuses_it(cluster,
 def test_invalid_token_is_refused(client, name, role, options, message):
     with pytest.raises(gngtree.GngTreeError, match=message):
         client.get_tokens().create_token(name, role, **options)
+
+
+@pytest.mark.usefixtures("environment")
+@pytest.mark.parametrize("options", [[], ["--allow-duplicates"]])
+@pytest.mark.parametrize(("role", "message"), [("import", "opens only the datasets"), ("query", "requires an")])
+def test_import_command_reports_a_forbidden_dataset_before_it_reads_a_file(
+    client, dataset, new_dataset, tmp_path, role, message, options
+):
+    scope = new_dataset if role == "import" else dataset
+    token = client.get_tokens().create_token(new_dataset.name, role, datasets=scope.name).token
+    file = tmp_path / "rows.csv"
+    file.write_text("x,person\n1.5,a\nword,b\n")
+
+    result = subprocess.run(
+        [LAUNCHER, "dataset", "import", dataset.name, file, *options],
+        env=os.environ | {"GNGTREE_TOKEN": token},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
+    assert result.returncode != 0
+    assert message in result.stderr
 
 
 @pytest.mark.usefixtures("environment")

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
@@ -59,7 +61,7 @@ public final class FileImport {
         try (FileFingerprints fingerprints = new FileFingerprints(client, settings, inputs)) {
             Optional<DatasetStatus> existing = findDataset();
             existing.ifPresent(this::checkNormalization);
-            List<FileIdentity> identities = settings.allowsDuplicates() ? List.of() : listIdentities(existing);
+            List<FileIdentity> identities = listIdentities(existing);
             if (identities.isEmpty()) {
                 checkFileCount(inputs.size());
             }
@@ -148,7 +150,16 @@ public final class FileImport {
                 .findFirst();
     }
 
+    /** Sends the request in any case, because it needs the permission to import. The list of datasets omits those that the token does not open. */
     private List<FileIdentity> listIdentities(Optional<DatasetStatus> dataset) {
-        return dataset.isEmpty() ? List.of() : client.listFileIdentities(settings.dataset());
+        try {
+            List<FileIdentity> identities = client.listFileIdentities(settings.dataset());
+            return dataset.isEmpty() || settings.allowsDuplicates() ? List.of() : identities;
+        } catch (ApiException failure) {
+            if (failure.getCode() != ErrorCode.NOT_FOUND) {
+                throw failure;
+            }
+            return List.of();
+        }
     }
 }
