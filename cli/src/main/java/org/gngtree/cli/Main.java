@@ -60,6 +60,7 @@ public final class Main {
     }
 
     public static void main(String[] arguments) {
+        ClientPreloader.startLoading(arguments);
         // Unlike System.out, a writer on the descriptor reports write errors such as a full disk.
         PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, StandardCharsets.UTF_8);
         PrintWriter err = new PrintWriter(System.err, false, StandardCharsets.UTF_8);
