@@ -79,8 +79,22 @@ about 35 nodes on 8 cores; an earlier run without the optimizing compiler took 2
 - A recovery takes two more commands. A member whose recovery is not adopted [still answers the polls](K270-abandoned-recovery-blocks-restart.md) of its former cluster.
 - A disk copy from before the adoption belongs to the former cluster, and needs the command again. Locally it equals a node that the operator has left out.
 - `adopt` vouches for a sole voter. Run against an old copy of that voter's disk while the other coordinators are down, it lets the copy lead, and only the workers' markers stop it.
-- The code hardly shrank: in `raft` and `membership`, adoption and restore take nearly as many lines as the inference that they replace (about 700). The gain is that the remaining rules are decidable.
-  With K270, leases, revocation and feature levels, the two packages have about 8,400 lines, against 8,244 in 0.4.0. A search found no unused method. The epoch rules within one id could only go
-  if a 0.4.0 coordinator that missed a recovery no longer had to rejoin after the upgrade.
+- The code [did not shrink](#size). The gain is that the remaining rules are decidable.
 - A worker that adopts late can have seen ids that the new cluster has issued meanwhile. The floor rises only then.
 - Copied directories that run with the original configuration and without a recovery are still the original cluster. The address rules of K143 stay for them.
+
+## Size
+
+The target was fewer than the 8,244 lines that `raft` and `membership` had in 0.4.0. It is missed: they have 8,533. Adoption and restore take nearly as many lines as the
+inference that they replace, about 700. Relayed catalog updates (166 lines in their two classes), key revocation and feature levels came on top.
+
+A reading of both packages found no unused method or field, and nothing of `RecoveryPermit` or `KnownEpochs`. It removed 51 lines of duplicates: five CRC32C computations, six
+wrappers of checked exceptions, and second listings of the workers and of the voters. The other candidates were rejected:
+
+| Candidate | Why it stays |
+|---|---|
+| The epoch rules within one cluster id | A 0.4.0 coordinator that missed a recovery must rejoin after the upgrade, and `RejoinModel` proves the rules as a whole |
+| `checkRecoveryCompleted`, `checkNotRemovedWithoutRecord`, the unconfirmed marker of 0.4.0 | They serve old directories, not old programs. Without them such a directory could vote or count as evidence |
+| `SenderStamp.release` | It makes a program before 0.5.0 refuse the request |
+| `FormerCluster` | [K270](K270-abandoned-recovery-blocks-restart.md) would return |
+| `CancellableOperations`, `RecentCatalogs` (168 lines) | They concern queries, but moving them removes nothing |

@@ -26,7 +26,7 @@ public record AppliedRevision(Epoch epoch, HistoryPosition position, boolean unc
                 catalog.findEpoch(),
                 catalog.findPosition(),
                 unconfirmed,
-                HistoryGuard.listWorkers(catalog).size());
+                catalog.listWorkers().size());
     }
 
     AppliedRevision withUnconfirmed(boolean isUnconfirmed) {

@@ -14,13 +14,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.BeginEpoch;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Command;
-import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.RequireRecovery;
-import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -123,7 +120,7 @@ final class HistoryGuard {
         if (isConfirmed) {
             return Optional.empty();
         }
-        List<String> workers = listWorkers(catalog.get());
+        List<String> workers = catalog.get().listWorkers();
         List<String> silentWorkers =
                 workers.stream().filter(uncheckedMembers::contains).toList();
         if (2 * silentWorkers.size() <= workers.size()) {
@@ -153,14 +150,6 @@ final class HistoryGuard {
         findLossMessage().ifPresent(message -> {
             throw new ApiException(ErrorCode.RECOVERY_REQUIRED, message);
         });
-    }
-
-    static List<String> listWorkers(Catalog catalog) {
-        return catalog.members().values().stream()
-                .map(Member::descriptor)
-                .filter(descriptor -> descriptor.role() == NodeRole.WORKER)
-                .map(NodeDescriptor::name)
-                .toList();
     }
 
     /** Returns the epoch of {@code catalog} or, if that stems from another cluster, one above all that it knows. */
@@ -206,7 +195,7 @@ final class HistoryGuard {
             throw new ApiException(ErrorCode.UNAVAILABLE, sender + " has adopted another cluster");
         }
         Catalog current = catalog.get();
-        List<String> workers = listWorkers(current);
+        List<String> workers = current.listWorkers();
         boolean isSmallCopy = applied.workerCount() > 0 && 2 * applied.workerCount() <= workers.size();
         boolean isLoneCoordinator = current.members().containsKey(sender)
                 && !workers.contains(sender)

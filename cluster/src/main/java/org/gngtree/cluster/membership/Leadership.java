@@ -70,7 +70,7 @@ public final class Leadership {
                 node,
                 term / ReplicatedLog.TERMS_PER_EPOCH,
                 stateMachine::getCatalog,
-                () -> awaitLog(log.awaitReadBarrier()),
+                this::awaitReadBarrier,
                 command -> appendEntry(command).requireValue());
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
@@ -164,7 +164,7 @@ public final class Leadership {
             failureDetector.recordHeartbeat(heartbeat, node.scheduler().getNanoTime());
         }
         if (request.linearizable()) {
-            awaitLog(log.awaitReadBarrier());
+            awaitReadBarrier();
         }
         SnapshotTransfer transfer = node.catalogClient().getSnapshotTransfer();
         Catalog catalog = getCatalog();
@@ -243,7 +243,7 @@ public final class Leadership {
      */
     public CommandResult removeNode(LeaderMethods.RemovalRequest removal) {
         return Tasks.runWithPermit(voterChangePermit, () -> {
-            awaitLog(log.awaitReadBarrier());
+            awaitReadBarrier();
             Catalog catalog = getCatalog();
             MemberCommands.RemoveNode command = removal.command();
             if (!command.isKeyUsedIn(catalog)

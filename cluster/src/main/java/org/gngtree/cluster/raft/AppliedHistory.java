@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.zip.CRC32C;
+import org.gngtree.core.io.Checksums;
 
 /**
  * Records which entries of its current epoch a member has applied. Ratis forgets its commit index at a restart, and would then let a leader
@@ -96,8 +96,7 @@ final class AppliedHistory implements Closeable {
                 .putLong(range.leaderId())
                 .putLong(range.firstIndex())
                 .putLong(range.lastIndex());
-        CRC32C checksum = new CRC32C();
-        checksum.update(slot.array(), 0, slot.position());
-        return slot.putInt((int) checksum.getValue()).array();
+        return slot.putInt(Checksums.computeCrc(slot.array(), 0, slot.position()))
+                .array();
     }
 }

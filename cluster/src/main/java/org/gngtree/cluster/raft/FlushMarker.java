@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.gngtree.core.io.Checksums;
 import org.gngtree.core.io.DurableFiles;
 
 /**
@@ -78,8 +78,7 @@ final class FlushMarker implements Closeable {
 
     private static byte[] encodeIndex(long index) {
         ByteBuffer content = ByteBuffer.allocate(FILE_SIZE).putLong(index);
-        CRC32C checksum = new CRC32C();
-        checksum.update(content.array(), 0, Long.BYTES);
-        return content.putInt((int) checksum.getValue()).array();
+        return content.putInt(Checksums.computeCrc(content.array(), 0, Long.BYTES))
+                .array();
     }
 }

@@ -267,7 +267,7 @@ final class MemberStorage {
         DurableFiles.syncPath(layout.getBackupDirectory().resolveSibling("."));
     }
 
-    private static List<String> listNames(List<RaftPeerProto> peers) {
+    static List<String> listNames(List<RaftPeerProto> peers) {
         return peers.stream().map(peer -> peer.getId().toStringUtf8()).toList();
     }
 }

@@ -1,10 +1,11 @@
 package org.gngtree.cluster.raft;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.JavaUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,13 +81,8 @@ final class MemberWatchdog {
     /** Reading needs a lock that a thread blocked on the disk may hold. */
     private static CompletableFuture<StallDetector.Progress> readProgress(RaftServer.Division division) {
         return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return StallDetector.Progress.readProgress(division);
-                    } catch (IOException exception) {
-                        throw new UncheckedIOException(exception);
-                    }
-                },
+                () -> JavaUtils.callAsUnchecked(
+                        () -> StallDetector.Progress.readProgress(division), CompletionException::new),
                 RatisMember.BACKGROUND);
     }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.gngtree.cluster.membership.Peers;
@@ -243,16 +244,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         if (current == null || stopped.get()) {
             return createNotRunningFailure();
         }
-        return CompletableFuture.completedFuture(current)
-                .thenApplyAsync(
-                        starter -> {
-                            try {
-                                return call.apply(starter);
-                            } catch (IOException exception) {
-                                throw new CompletionException(exception);
-                            }
-                        },
-                        storageTasks);
+        return CompletableFuture.supplyAsync(
+                () -> JavaUtils.callAsUnchecked(() -> call.apply(current), CompletionException::new), storageTasks);
     }
 
     private <T> CompletableFuture<T> createNotRunningFailure() {

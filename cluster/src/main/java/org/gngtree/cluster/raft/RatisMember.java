@@ -41,6 +41,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.cluster.raft.RatisOptions.Member;
@@ -230,7 +231,7 @@ final class RatisMember implements Closeable {
     boolean isVoting() {
         Collection<RaftPeer> previousVoters = division.getRaftConf().getPreviousPeers();
         return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
-                && isInConfiguration(division.getId())
+                && division.getRaftConf().getPeer(division.getId()) != null
                 && (previousVoters.isEmpty()
                         || listNames(previousVoters).contains(division.getId().toString()))
                 && getIntegrity() == Integrity.VERIFIED;
@@ -349,10 +350,6 @@ final class RatisMember implements Closeable {
         return gate.isCaughtUp() ? Integrity.VERIFIED : Integrity.UNVERIFIED;
     }
 
-    private boolean isInConfiguration(RaftPeerId id) {
-        return division.getRaftConf().getPeer(id) != null;
-    }
-
     private CompletableFuture<RaftClientReply> appendMessage(Message message) {
         long startNanos = System.nanoTime();
         return submitRequest(() -> server.submitClientRequestAsync(RaftClientRequest.newBuilder()
@@ -386,17 +383,9 @@ final class RatisMember implements Closeable {
 
     private <T> CompletableFuture<T> submitRequest(Callable<CompletableFuture<T>> request) {
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(RatisMember::callRequest, submitter)
+                .thenComposeAsync(_ -> JavaUtils.callAsUnchecked(request::call, CompletionException::new), submitter)
                 .orTimeout(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .whenCompleteAsync((reply, error) -> {}, BACKGROUND);
-    }
-
-    private static <T> CompletableFuture<T> callRequest(Callable<CompletableFuture<T>> request) {
-        try {
-            return request.call();
-        } catch (Exception exception) {
-            return CompletableFuture.failedFuture(exception);
-        }
     }
 
     private static RaftClientReply requireSuccess(RaftClientReply reply) {

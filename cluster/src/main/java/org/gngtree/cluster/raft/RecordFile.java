@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
+import org.gngtree.core.io.Checksums;
 import org.gngtree.core.io.DurableFiles;
 import org.slf4j.LoggerFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
@@ -70,8 +70,6 @@ record RecordFile<T>(Path file, Class<T> type) {
     }
 
     private static int computeChecksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
-        return (int) checksum.getValue();
+        return Checksums.computeCrc(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
     }
 }

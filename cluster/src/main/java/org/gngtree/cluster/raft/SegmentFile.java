@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.gngtree.core.io.Checksums;
 import org.gngtree.core.io.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,7 @@ record SegmentFile(
         entry.writeDelimitedTo(output);
         byte[] record = output.toByteArray();
         ByteBuffer content = ByteBuffer.allocate(HEADER.length + record.length + Integer.BYTES);
-        content.put(HEADER).put(record).putInt(computeChecksum(record, 0, record.length));
+        content.put(HEADER).put(record).putInt(Checksums.computeCrc(record, 0, record.length));
         DurableFiles.writeFile(
                 directory.resolve(formatClosedName(entry.getIndex(), entry.getIndex())), content.array());
     }
@@ -174,7 +174,7 @@ record SegmentFile(
             return null;
         }
         int endOffset = entryOffset + (int) entrySize;
-        return ByteBuffer.wrap(bytes).getInt(endOffset) == computeChecksum(bytes, offset, endOffset - offset)
+        return ByteBuffer.wrap(bytes).getInt(endOffset) == Checksums.computeCrc(bytes, offset, endOffset - offset)
                 ? LogEntryProto.parser().parseFrom(bytes, entryOffset, (int) entrySize)
                 : null;
     }
@@ -182,12 +182,6 @@ record SegmentFile(
     private static int computeRecordSize(LogEntryProto entry) {
         int entrySize = entry.getSerializedSize();
         return CodedOutputStream.computeUInt32SizeNoTag(entrySize) + entrySize + Integer.BYTES;
-    }
-
-    private static int computeChecksum(byte[] bytes, int offset, int size) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, size);
-        return (int) checksum.getValue();
     }
 
     private static String formatClosedName(long firstIndex, long lastIndex) {

@@ -10,9 +10,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.Checksums;
 import org.gngtree.core.io.DurableFiles;
 
 /**
@@ -76,8 +76,6 @@ record SnapshotFile(LogPosition position, LogEntryProto configuration, byte[] st
     }
 
     private static int computeChecksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, bytes.length - Integer.BYTES);
-        return (int) checksum.getValue();
+        return Checksums.computeCrc(bytes, 0, bytes.length - Integer.BYTES);
     }
 }

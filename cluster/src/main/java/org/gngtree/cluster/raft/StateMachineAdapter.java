@@ -169,12 +169,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     public synchronized void pause() {
         installingSnapshot = true;
         snapshotWriter.cancelSnapshot();
-        try {
-            DurableFiles.syncTree(layout.getTemporaryDirectory());
-        } catch (IOException exception) {
-            gate.reportFailure(exception);
-            throw new UncheckedIOException(exception);
-        }
+        runOrFail(() -> DurableFiles.syncTree(layout.getTemporaryDirectory()));
     }
 
     @Override
@@ -218,13 +213,8 @@ final class StateMachineAdapter extends BaseStateMachine {
     /** Ratis calls this method when it queues a truncation, and awaits the result after that has changed the files. */
     @Override
     public CompletableFuture<Void> truncate(long logIndex) {
-        try {
-            flushMarker.beginTruncation(logIndex);
-            return new DeferredAction(flushMarker::endTruncation);
-        } catch (IOException exception) {
-            gate.reportFailure(exception);
-            throw new UncheckedIOException(exception);
-        }
+        runOrFail(() -> flushMarker.beginTruncation(logIndex));
+        return new DeferredAction(flushMarker::endTruncation);
     }
 
     @Override
@@ -245,8 +235,13 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
 
     private void recordRange(AppliedRange range) {
+        runOrFail(() -> history.recordRange(range));
+    }
+
+    /** Stops the member if {@code action} throws. */
+    private void runOrFail(CheckedRunnable<IOException> action) {
         try {
-            history.recordRange(range);
+            action.run();
         } catch (IOException exception) {
             gate.reportFailure(exception);
             throw new UncheckedIOException(exception);

@@ -35,8 +35,7 @@ final class StoredLogReader {
         RaftConfigurationProto configuration = scan.getConfiguration();
         List<List<String>> voterSets = Stream.of(configuration.getPeersList(), configuration.getOldPeersList())
                 .filter(peers -> !peers.isEmpty())
-                .map(peers ->
-                        peers.stream().map(peer -> peer.getId().toStringUtf8()).toList())
+                .map(MemberStorage::listNames)
                 .toList();
         if (voterSets.isEmpty()) {
             throw new IOException("the Raft log in " + layout.groupDirectory() + " names no voters");
