@@ -51,6 +51,26 @@ The demo starts six JVMs, and their start-up and JIT compilation dominate it. Pi
 
 The demo uses the last row, which leaves a margin below one minute. `cluster start` keeps the production options.
 
+### Enrolments
+
+An import of 100 rows and a candidates request took 6.8 s on three cores at a load of 200, of which the cluster needed 0.2 s. The two JVMs take 5 CPU seconds, even at a lower load. The import loads about
+4,000 classes, one library after another: picocli for 0.22 s, the HTTP client's TLS context for 0.16 s, and Jackson for 0.26 s. The optimizing compiler, which only large files repay, doubled its CPU time.
+
+Seconds on eight cores at a load of 50 to 65, three runs each and six for the first and the last row:
+
+| Option | Import (user CPU) | Deletion |
+|---|---|---|
+| Before | 1.15-1.32 (2.8-3.2) | 0.82-1.09 |
+| C1 only, which would slow large files | 0.91-1.23 (1.3-1.7) | unaffected |
+| Thresholds of the optimizing compiler 10 to 33 times higher | 1.27-1.40 (1.8-1.9) | unaffected |
+| A class archive from the commands' class lists | 0.76-0.89 (2.0-2.2) | 0.60 |
+| **The higher thresholds, and `ClientPreloader`** | 0.82-1.12 (1.7-2.2) | 0.57-0.64 |
+
+The thresholds save CPU time, and the preloader elapsed time. An import of about 2.7 million Parquet rows took 11.9-13.1 CPU seconds before and 11.6-11.8 after.
+
+The archive would probably bring an import safely below a second. It was not adopted, because it is specific to the JDK's build. The launcher would have to record class lists, dump 38 MB in the
+background, and validate a cache in the user's home. `-XX:+AutoCreateSharedArchive` does that by itself, but rejects picocli's old class files, and gained about 0.1 s after one short training command.
+
 ## Stopping a loopback cluster
 
 A pid file alone can name a reused pid, and Java reports a zombie as alive. A pid therefore counts only while the

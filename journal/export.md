@@ -51,7 +51,24 @@ about 30. Seconds include the command's start. Each round ran every operation in
 | | Workers | 11.0, 12.7, 10.3 | 1.7, 2.3, 1.9 | 3.5, 3.9, 4.2 |
 | | Python | | 1.9, 2.1, 1.6 | 2.9, 3.6, 2.7 |
 
-The command's export takes about 3 s longer than Python's; that was not profiled. S3 was tested, not timed. pyarrow read the same vectors, and DuckDB 1.5.1 the same count, sum and sampled values.
+S3 was tested, not timed. pyarrow read the same vectors, and DuckDB 1.5.1 the same count, sum and sampled values.
+
+19.4 million rows with two attributes, 5.3 GB, on one worker and eight shared cores. The import reads the export's Parquet files. Restores and imports alternated, at a load of 60 to 110 in the
+first two rounds and of 350 in the third. The command's exports ran at 330, and those of the workers at 57 to 82.
+
+| Seconds | Import | Export | Restore |
+|---|---|---|---|
+| Command | 51, 46, 88 | 20, 22, 20 | 22, 23, 36 |
+| Workers | 28, 28, 34 | 10, 15, 12 | 14, 11, 17 |
+
+The command's export first took 50 and 79 s, with 60 CPU seconds. The launcher ran it with C1 only, which lacks the SHA-256 intrinsic; that also explains its lag behind Python above. With the
+optimizing compiler it takes 12 to 19 CPU seconds. One such run took 52 s, while a fault test ran on half of its cores. An import of `.fbin` files was not timed at this size.
+
+## Under faults
+
+`DeletionFaultTest` simulates exports and restores beside edits and random faults. On real processes, `ExportClient` exports the dataset whose rows are being deleted and corrected, restores it, and builds and
+reads the copy. `EXPORTED_ROWS` compares each copy with the rows of its export's revision. The first run had 73 cases, two kills of the leader and a worker, two power losses, and no violation.
+`ExportCheckTest` falsifies a history in nine ways.
 
 ## A failure
 

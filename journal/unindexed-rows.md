@@ -84,6 +84,34 @@ The commands miss the target of a second through the JVM's start: `--version` al
 On the larger cluster, 2,900 rows were found after 0.25 s, and the first query after an import of 100,000 took 0.39 to 0.47 s. The leader's catalog
 costs a single query 8 to 11 ms on top of 13, and could overlap the search of the version. No run has checked the calculations for 400 workers.
 
+### At 20 million rows
+
+Measured with the same script, on one coordinator and one worker with a heap of 10 GB, because the disk allowed only one replica. Nodes and client shared eight cores
+with other jobs, at a load of 50 to 175 on 32 cores. An open export delayed each compaction until the old version was deleted, also to save space.
+
+| Seconds (processor seconds of the nodes) | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| Print | 0.73 (3.20) | 0.97 (3.32) | 0.97 (3.21) |
+| With 0.5% unindexed rows | 1.33 (3.14) | 1.44 (3.60) | 0.89 (3.16) |
+| Print after the night | 0.70 (3.03) | 1.37 (3.42) | 0.92 (3.25) |
+| With 0.5% unindexed and 2% deleted rows | 0.63 (2.98) | 1.43 (3.50) | 1.04 (3.63) |
+| The first of those, which builds runs and masks | 2.30 (5.54) | 3.62 (6.64) | 2.63 (5.58) |
+| Night | 13.7 (49.7) | 21.0 (44.8) | 10.7 (33.4) |
+| Night with deletions | 10.6 (34.6) | 13.5 (34.6) | 9.8 (35.9) |
+
+With unindexed and deleted rows, prints took 0.91 to 1.14 times as long, and nights 0.64 to 0.91; by processor time 0.98 to 1.12 and 0.69 to 1.08. The first print after a
+deletion misses the target of 1.2. So do two elapsed times with unindexed rows alone, at 1.5 and 1.8, whose processor times are within 1.08. Compilations and tests shared half of those cores.
+
+| Seconds for a person of 100 rows at a load of 58; median (maximum after the first) | Import until a candidate list has the person | Deletion |
+|---|--:|--:|
+| HTTP, 20 times | 0.06 (0.07) | 0.07 (0.09) |
+| Python, 20 times | 0.07 (0.24) | 0.07 (0.11) |
+| Java, 20 times, by a separate program | 0.07 (0.15) | 0.08 (0.10) |
+| Command line, 5 times | **1.69** (1.69), of which the import takes 1.04 (1.06) | 0.62 (0.64) |
+
+The command line still misses the second; [command-line](command-line.md#enrolments) has the reasons. A first Java run enrolled uniformly random rows and took 0.45 (0.72) s.
+Probably its probes, which lay far from the data, pruned little. The first query after a deletion took about 0.5 s longer.
+
 ## A wrong answer that the simulation found
 
 The tree builder reorders its rows once they exceed a leaf, and the masks still assumed id order. Every scripted test had runs below 1,024 rows, and the
