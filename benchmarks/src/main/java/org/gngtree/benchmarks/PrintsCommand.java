@@ -52,6 +52,11 @@ final class PrintsCommand implements Callable<Integer> {
             description = "After the warm-up, wait for a build, and measure one round that lasts until its end.")
     private boolean duringBuild;
 
+    @Option(
+            names = "--build-timeout-seconds",
+            description = "Time after which that round ends, even if the build has not.")
+    private long buildTimeoutSeconds = 10_800;
+
     @Option(names = "--check-count", description = "The prints whose first probe is compared with a full scan.")
     private int checkCount = 64;
 
@@ -109,9 +114,11 @@ final class PrintsCommand implements Callable<Integer> {
             Thread.sleep(BUILD_POLL_INTERVAL);
         }
         List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+        long endNanos =
+                System.nanoTime() + Duration.ofSeconds(buildTimeoutSeconds).toNanos();
         do {
             outcomes.add(startPrintAndSleep(clients.get(outcomes.size() % printCount), generatePrint(probes)));
-        } while (hasUnfinishedBuild(api));
+        } while (System.nanoTime() - endNanos < 0 && hasUnfinishedBuild(api));
         return outcomes.stream().map(CompletableFuture::join).toList();
     }
 
