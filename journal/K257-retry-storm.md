@@ -16,6 +16,15 @@ Three attempts per query are 1.5 times the capacity, which sustains that state.
 
 Rows 2 and 3 are measured, on two spikes each. The machine was shared, and the capacity was 276 and 141 queries a second. A run of row 1 never recovered, but other tests used its cores, so it proves nothing.
 
+**At `275735ba`,** three spikes on eight cores of a shared machine, with a capacity of 336 queries a second, measured these times. A second counts as normal if none of its queries fails and their median
+is at most twice that before the spike. The target is 5 s. Every answer equalled a scan.
+
+| Spike | Normal after | Last failed query started within | Queries of the spike that failed |
+|---|---|---|---|
+| 1 | 3 s | 2 s | 39% |
+| 2 | 2 s | 1 s | 43% |
+| 3 | 2 s | 1 s | 69% |
+
 **Cancellation alone did not suffice.** The head of the queue has waited almost 2 s, and an admitted request takes about 1 s, so it is cancelled in the middle of its search.
 With change 2 the capacity is used, but each of the older queries occupies three timeouts before it gives up. Change 3 ends them sooner, at the cost of more refusals during the overload.
 

@@ -52,7 +52,35 @@ Measured once, with 3 coordinators and 6 workers with TLS that shared three core
 Its history had 15,392 answers, all equal to a scan, and 10,293 queries on the running nodes during the restarts, of which none failed. All 57 acknowledged builds committed or were cancelled by the workload.
 The test now reverts one zone only.
 
-## Not run
+## Under the standard load
 
-`benchmarks/measure-upgrade` was written but not run, so no upgrade has been measured under the standard load. Its second program is `system-tests/target/next-program/bin/gngtree`, which `RollingUpgradeIT` leaves behind.
-The guard's listing was recorded once and not compared with a second run.
+`benchmarks/measure-upgrade` ran twice, by a tester who had not written the upgrade. Its second program was `system-tests/target/next-program/bin/gngtree`, which `RollingUpgradeIT` leaves behind.
+Three coordinators, six workers with 1 GiB heaps and the load generator shared three cores of a busy machine, with 1M `skewed` rows. Each run upgrades three workers and commits a build,
+then upgrades, reverts and upgrades all zones, and finalizes. A build starts 10 s after the previous one. All figures are measured.
+
+| | At `c2bc9f69`, beside Maven builds on the same cores | At `6d5743c0` |
+|---|---|---|
+| Queries; failed after the client's failover | 49,110; 0 | 42,166; 0 |
+| Answers compared with a scan; different | The check failed | 3,044; 0 |
+| Builds | None failed | 26, all committed |
+| The build with half of the workers on each program | 4.6 s | 8.3 s |
+| The restart of a zone | 46 to 92 s | 27 to 51 s |
+| p50; p99; maximum of the whole run | 31 ms; **22.9 s**; 43.8 s | 15 ms; 681 ms; 4.2 s |
+
+During the second run's restarts and builds, the p50 was 30 ms and the p99 1.05 s, against 6 and 44 ms afterwards. The first run's tail comes from one minute in which the load generator itself
+sent up to 9.6 s late; the cause of that stall was not determined. Outside that minute, no 20 s interval had a p99 above 3 s.
+
+The script had two faults, and the product none. The answer check refused versions that another client had built and that were retired, so it now reads their row counts from the build history.
+Three zones of two workers also never gave a half on each program.
+
+## From 0.4.0
+
+The changelog's steps were followed once, on a TLS cluster of 0.4.0 with four workers and three versions of up to 420,000 labelled real rows. 93 kNN, radius and box queries gave the same ids, distances
+and labels as before, and every version verified. A deletion and a correction applied to the old versions. Nights, a new attribute, a rollback, erasure, and a named token with its revocation on all seven nodes worked,
+and the answers after each build equalled a scan. Starting 0.4.0 again elected no leader within 25 s, and the data verified afterwards.
+
+One step was missing. Release 0.4.0 did not record the label column, so a first import without `--label-column` stores no labels, with only the message that names the omitted column.
+
+## The guard's listing
+
+A listing that `config/record-feature-level` wrote equalled that of a second run on the same machine.
