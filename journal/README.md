@@ -75,7 +75,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [heartbeat-overload](heartbeat-overload.md) | Polling late heartbeats, and batching the commits of a conversion |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [ten-billion-rows](ten-billion-rows.md) | The limits at 10 billion rows: catalog relays, the leader's passes, manifests, memory and disk |
-| | [build-barriers](build-barriers.md) | The leader's superlinear costs, the broadcast of levels, prefetched replies, patches and the load limit |
+| | [build-barriers](build-barriers.md) | The leader's superlinear costs, the broadcast of levels, prefetched replies, patches, the load limit and the tail |
 | | [input-balance](input-balance.md) | Moving input to added workers with few new copysets |
 | | [data-directories](data-directories.md) | Several disks per worker, and what happens when one is missing |
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |

@@ -58,9 +58,33 @@ In a trace of 60 one-core workers under heavy load, replicating a patched index 
 Stealing in the first build of those 60 workers left between 11 and 28 shards on each. With 13M rows, a worker's codes no longer stayed resident beside a build, and it had 7.7 GB of disk left before its first night.
 The shard count correlated with the duration of a batch in the next night's pass by only -0.35. A worker may now exceed the mean by 2.4 shards, but by at least 10% and at most 30%. The limit rises when a worker is lost.
 
+## The tail
+
+A night on 66 one-core workers with 10M rows each took 185 s under the standard load, although 80% of the shards were done after 80 s (measured once, with the changes above).
+One worker was 4.5 times as slow as the others. When it was marked as slow, 15 others pulled its shards at once. They shared its core, so none ended for a minute, each got a duplicate, and its row files were replaced as late.
+
+Estimated from that trace, four slow holders took 3 to 6 s to send a shard, and 6 to 20 s to build one. Moving their shards therefore pays, but must start long before the others are idle.
+
+- A live holder whose row files are in use sends at most one shard more than it has slots. Stolen, orphaned and duplicated tasks all count, and its unstarted tasks go first.
+- Once the median holder has finished five shards, the dispatcher predicts each one's end. The earlier half takes shards from those above 1.4 times the median, before its own.
+- A holder whose slow mark ends gets its queue back.
+
+Simulated with the real dispatcher and a model of shared processors: 200 workers with 20 to 23 shards of 3 s, a deviation of 18% in speed, and three seeds. Sending costs 0.4 of building.
+
+| Seconds | No slow worker | One in 22 is 1.5 to 4.5 times slower | The same, and sending costs 0.8 | Longest pull in the middle case |
+|---|--:|--:|--:|--:|
+| Before | 81-88 | 270-295 | 604-680 | 179 |
+| Only the limit of three | 86-93 | 206-224 | 279-320 | 29 |
+| **The limit and early moves** | 79-86 | 175-189 | 256-279 | 29 |
+| The same, and a late holder starts nothing beside three moves | 78-88 | 176-187 | 256-292 | 29 |
+| The previous row with a limit of two | 84-96 | 194-214 | 267-296 | 24 |
+| The same with three, and late from 1.2 times the median | 86-90 | 168-190 | 253-294 | 29 |
+
+The slowest holder still sets the time, at about 0.6 of what it would need alone. Only a [replacement](K400-replacement-cascade.md) of its row files removes that bound, and one stalled all builders for 29 s.
+
 ## What stays idle
 
 - **`partition` waits for its slowest worker,** because only the holder can read a row file, and the placement needs all counts. Under heavy load the median worker ended after 21 s, and the last after 49.
 - **Reading ahead during the training was not built.** The pass took 0.6 of a worker's 5.2 s, and reading is about a third of that. A 4 GiB worker has room for a seventh of its rows.
-- **A first build's idle time** was 22 of 95 s in `shards`, in four stalls that coincided with false slow marks. Every pull needs every source.
+- **A first build's idle time** was 22 of 95 s in `shards`, in four stalls near slow marks of single workers. Every pull needs every source, and that is unchanged.
 - **A worker's processor time has no peak left.** The index writer has 25% of the samples, the subtrees 15%, patches 13%, reading row files 11% and the compiler 11%. No method has over 4% of its own.

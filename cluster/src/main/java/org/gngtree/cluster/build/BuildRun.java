@@ -183,6 +183,7 @@ final class BuildRun implements AutoCloseable {
         dispatcher.limitWorkerWeight(workspace
                 .getInput()
                 .computeLoadLimit(node.peers().listTargetWorkers().size()));
+        dispatcher.protectSources(pass::isRowFileSource);
         dispatcher.postponeSpeculationWhile(pass::isReplacingRowFiles);
         dispatcher.runSpecs(specs, () -> {
             checkActive();

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build;
 
 import java.util.List;
+import java.util.Set;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.shuffle.RowAssignment;
@@ -23,6 +24,8 @@ final class InputPass implements AutoCloseable {
     private final SourcePlanner planner;
     private int seenGeneration = BuildSources.NO_GENERATION;
     private int levelCount;
+    private int holderGeneration = BuildSources.NO_GENERATION;
+    private Set<String> holders = Set.of();
 
     InputPass(BuildServices services, Leadership leadership, Workspace workspace, BuildJob job) {
         this.services = services;
@@ -51,6 +54,15 @@ final class InputPass implements AutoCloseable {
             services.shuffle.startScans(
                     job.withSources(generation, leadership.getCatalog().revision()), levelCount);
         }
+    }
+
+    /** Returns whether pulls read row files from {@code worker}, as of the pass or the last {@link #monitorLosses}. */
+    boolean isRowFileSource(String worker) {
+        if (holderGeneration != seenGeneration) {
+            holderGeneration = seenGeneration;
+            holders = planner.listUsedHolders();
+        }
+        return holders.contains(worker) && !services.node.catalogClient().hasHeartbeatTimedOut(worker);
     }
 
     /** Returns whether builders may be waiting for the scan of the chunks, for which their duplicates would wait too. */

@@ -3,12 +3,18 @@ package org.gngtree.cluster.dispatch;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one task of a {@link TaskDispatcher}. */
 final class Task {
     final TaskSpec spec;
     final long weight;
     final SequencedSet<String> triedWorkers = new LinkedHashSet<>();
+
+    /** The preferred worker of a task that is costly to move, if that worker has been available. */
+    @Nullable
+    WorkerState holder;
+
     long lastStartNanoTime;
     int runningAttemptCount;
     int failureCount;
@@ -16,6 +22,16 @@ final class Task {
     Task(TaskSpec spec) {
         this.spec = spec;
         weight = spec.weight();
+    }
+
+    /** Returns whether an attempt on {@code worker} would be an export; see {@link HolderLoad}. */
+    boolean isExportedTo(WorkerState worker) {
+        return holder != null && !holder.equals(worker);
+    }
+
+    /** Returns whether the holder has the capacity for an attempt on {@code worker}. */
+    boolean canStartOn(WorkerState worker) {
+        return holder == null || holder.equals(worker) || holder.canExport();
     }
 
     /** Returns whether each of {@code workers} has tried this task or cannot run it. */

@@ -77,6 +77,7 @@ public final class TaskDispatcher<R> {
     private double meanTaskWeight;
     private long totalStartedWeight;
     private int unfinishedCount;
+    private Predicate<String> isSource = _ -> false;
     private BooleanSupplier isSpeculationPostponed = () -> false;
 
     /**
@@ -146,6 +147,11 @@ public final class TaskDispatcher<R> {
         maxWeightRatio = ratio;
     }
 
+    /** Limits and times the moves of tasks whose preferred worker matches {@code filter}, and would have to send their input. */
+    public void protectSources(Predicate<String> filter) {
+        isSource = filter;
+    }
+
     /** Runs tasks of equal weight on any worker. */
     public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
         runSpecs(
@@ -171,6 +177,7 @@ public final class TaskDispatcher<R> {
         mailbox.runUntil(() -> unfinishedCount == 0, TICK_INTERVAL, () -> {
             checkActive.run();
             refreshWorkers();
+            queues.predictEnds(meanTaskWeight);
             fillAllSlots();
             speculateOnStragglers();
         });
@@ -189,7 +196,7 @@ public final class TaskDispatcher<R> {
     }
 
     private void refreshWorkers() {
-        queues.updateWorkers(slotCountSupplier.get());
+        queues.updateWorkers(slotCountSupplier.get(), isSource);
         if (queues.getAvailableWorkers().isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
@@ -233,7 +240,9 @@ public final class TaskDispatcher<R> {
                         / queues.getAvailableWorkers().size();
         boolean keepsTask =
                 !worker.queue.isEmpty() && worker.queue.getFirst().spec.isCostlyToMove();
-        return worker.slotCount + (isLagging && !keepsTask ? 0 : 1);
+        // A late holder gains more from its exports than from tasks that would compete with them.
+        int exportCount = worker.load.isLate ? worker.load.exportCount : 0;
+        return Math.max(1, worker.slotCount + (isLagging && !keepsTask ? 0 : 1) - exportCount);
     }
 
     private boolean hasFreeSlot(WorkerState worker) {
@@ -273,7 +282,7 @@ public final class TaskDispatcher<R> {
                             && elapsedNanos < SPECULATION.maxDelay().toNanos());
             boolean isLate = isStalled || (isOverdue && !isPostponed);
             boolean isSlow = stragglers.isSlow(lastWorker);
-            if ((isSlow || (isLate && isAllowed)) && tryStartDuplicate(task)) {
+            if ((isSlow || (isLate && isAllowed)) && isWorthDuplicating(task, isSlow) && tryStartDuplicate(task)) {
                 duplicateBudget -= isDuplicated ? 0 : 1;
             } else if (isStalled
                     || (isSlow
@@ -282,6 +291,15 @@ public final class TaskDispatcher<R> {
                 throw createStallError(task);
             }
         }
+    }
+
+    /** A holder's capacity goes to its unstarted tasks first, unless the attempt is an export to a slow worker. */
+    private static boolean isWorthDuplicating(Task task, boolean isSlow) {
+        WorkerState holder = task.holder;
+        return holder == null
+                || !holder.load.isSource
+                || (isSlow && !task.triedWorkers.getLast().equals(holder.name))
+                || (holder.canExport() && holder.load.queuedCount <= 1);
     }
 
     /** Returns whether the delay has a common cause, such as shared storage, which a duplicate would meet as well. */
@@ -326,6 +344,7 @@ public final class TaskDispatcher<R> {
         worker.runningAttemptCount++;
         worker.startedWeight += task.weight;
         totalStartedWeight += task.weight;
+        countExport(worker, task, 1);
         task.runningAttemptCount++;
         task.lastStartNanoTime = startNanoTime;
         task.triedWorkers.add(worker.name);
@@ -336,9 +355,20 @@ public final class TaskDispatcher<R> {
                 error -> handleFailure(worker, task, error));
     }
 
+    private static void countExport(WorkerState worker, Task task, int difference) {
+        if (task.holder != null && task.isExportedTo(worker)) {
+            task.holder.load.exportCount += difference;
+            worker.importCount += difference;
+        }
+    }
+
     private void handleSuccess(WorkerState worker, Task task, R result, long elapsedNanos) {
         worker.runningAttemptCount--;
+        countExport(worker, task, -1);
         if (runningTasks.remove(task)) {
+            if (task.holder != null) {
+                task.holder.load.finishTask(task, task.isExportedTo(worker));
+            }
             durations.addNanos((long) (elapsedNanos / getRelativeSize(task)));
             unfinishedCount--;
             String firstWorker = task.triedWorkers.getFirst();
@@ -353,6 +383,7 @@ public final class TaskDispatcher<R> {
 
     private void handleFailure(WorkerState worker, Task task, ApiException error) {
         worker.runningAttemptCount--;
+        countExport(worker, task, -1);
         worker.failureNanoTime = scheduler.getNanoTime();
         queues.orphanQueue(worker.name);
         // A refusal by a full worker says nothing about the task, which the last worker with space may still accept.

@@ -2,7 +2,6 @@ package org.gngtree.cluster.dispatch;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
@@ -13,13 +12,23 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which queued task a worker starts next: one from its own queue, else an orphan that another worker has lost,
- * else one that it steals. Not thread-safe.
+ * else one that it steals. A worker that will end early first relieves a holder that will end late. Not thread-safe.
  */
 final class TaskQueues {
+    /** A holder counts as late above this multiple of the median predicted end. Stealing at the end suffices below it. */
+    private static final double LATE_END_RATIO = 1.4;
+
+    /** No end is predicted before the median holder has finished this many mean tasks. */
+    private static final int MIN_FINISHED_TASK_COUNT = 5;
+
+    private static final int PRIOR_TASK_COUNT = 2;
+
     private final boolean allowsStealing;
     private final Map<String, WorkerState> workers = new TreeMap<>();
     private final Deque<Task> orphanedTasks = new ArrayDeque<>();
@@ -28,6 +37,7 @@ final class TaskQueues {
     /** The available workers share it equally, so the limit of each rises when one is lost. */
     private double maxTotalWeight;
 
+    private List<WorkerState> lateHolders = List.of();
     private int queuedCount;
     private boolean hasUnrestrictedTasks;
 
@@ -35,16 +45,49 @@ final class TaskQueues {
         this.allowsStealing = allowsStealing;
     }
 
-    /** Sets the available workers from the keys of {@code slotCounts}, and orphans the tasks of the others. */
-    void updateWorkers(SequencedMap<String, Integer> slotCounts) {
+    /**
+     * Sets the available workers from the keys of {@code slotCounts}, and orphans the tasks of the others. A worker that returns gets back those
+     * that read their input from it, which {@code isSource} tells.
+     */
+    void updateWorkers(SequencedMap<String, Integer> slotCounts, Predicate<String> isSource) {
         availableWorkers = List.copyOf(slotCounts.keySet());
         slotCounts.forEach((name, slotCount) -> workers.computeIfAbsent(name, key -> new WorkerState(name, slotCount)));
         for (WorkerState worker : workers.values()) {
+            boolean wasAvailable = worker.isAvailable;
             worker.isAvailable = slotCounts.containsKey(worker.name);
+            worker.load.isSource = isSource.test(worker.name);
             if (!worker.isAvailable) {
                 orphanQueue(worker.name);
+            } else if (!wasAvailable && worker.load.isSource) {
+                orphanedTasks.removeIf(
+                        task -> worker.equals(task.holder) && task.triedWorkers.isEmpty() && worker.queue.add(task));
             }
         }
+    }
+
+    /** Finds the holders that will end early or late. */
+    void predictEnds(double meanTaskWeight) {
+        List<WorkerState> sources =
+                workers.values().stream().filter(worker -> worker.load.isSource).toList();
+        if (sources.isEmpty()
+                || computeMedian(sources, HolderLoad::getFinishedWork) < MIN_FINISHED_TASK_COUNT * meanTaskWeight) {
+            return;
+        }
+        ToDoubleFunction<HolderLoad> predictor = load -> load.predictEnd(PRIOR_TASK_COUNT * meanTaskWeight);
+        double medianEnd = computeMedian(sources, predictor);
+        for (WorkerState worker : workers.values()) {
+            double end = predictor.applyAsDouble(worker.load);
+            worker.load.isLate = worker.load.isSource && end > LATE_END_RATIO * medianEnd;
+            worker.load.isEarly = end <= medianEnd;
+        }
+        lateHolders = sources.stream().filter(worker -> worker.load.isLate).toList();
+    }
+
+    private static double computeMedian(List<WorkerState> holders, ToDoubleFunction<HolderLoad> property) {
+        return holders.stream()
+                .mapToDouble(holder -> property.applyAsDouble(holder.load))
+                .sorted()
+                .toArray()[(holders.size() - 1) / 2];
     }
 
     /** Queues the tasks from the heaviest down, each on its preferred worker, or else on the allowed one with the least weight so far. Call it once. */
@@ -65,6 +108,10 @@ final class TaskQueues {
             worker.ifPresent(name -> weights.merge(name, task.weight, Long::sum));
             worker.map(name -> getWorker(name).queue).orElse(orphanedTasks).add(task);
             addVictims(task, worker.orElse(null));
+            task.holder = task.spec.isCostlyToMove() ? workers.get(preferred) : null;
+            if (task.holder != null) {
+                task.holder.load.addTask(task);
+            }
         }
         maxTotalWeight =
                 maxWeightRatio * tasks.stream().mapToLong(task -> task.weight).sum();
@@ -111,19 +158,45 @@ final class TaskQueues {
 
     void requeueTask(Task task) {
         orphanedTasks.addFirst(task);
-        queuedCount++;
+        countQueuedTask(task, 1);
     }
 
     @Nullable
     Task pollTask(WorkerState worker) {
-        Task task = worker.queue.isEmpty() ? pollOrphan(worker) : worker.queue.poll();
+        Task task = allowsStealing && worker.load.isEarly && worker.importCount == 0 ? relieveLateHolder(worker) : null;
+        if (task == null) {
+            task = worker.queue.isEmpty() ? pollOrphan(worker) : worker.queue.poll();
+        }
         if (task == null && allowsStealing) {
             task = stealTask(worker);
         }
         if (task != null) {
-            queuedCount--;
+            countQueuedTask(task, -1);
         }
         return task;
+    }
+
+    private void countQueuedTask(Task task, int difference) {
+        queuedCount += difference;
+        if (task.holder != null) {
+            task.holder.load.queuedCount += difference;
+        }
+    }
+
+    /** A holder sends its input faster than it processes it, but not so fast that this could wait until the others are idle. */
+    private @Nullable Task relieveLateHolder(WorkerState worker) {
+        for (WorkerState holder : lateHolders) {
+            if (holder.load.queuedCount > 0 && holder.canExport()) {
+                Deque<Task> queue = holder.queue.isEmpty() ? orphanedTasks : holder.queue;
+                for (Task task : queue) {
+                    if (holder.equals(task.holder) && task.triedWorkers.isEmpty() && isWithinLimit(worker, task)) {
+                        queue.remove(task);
+                        return task;
+                    }
+                }
+            }
+        }
+        return null;
     }
 
     private WorkerState getWorker(String name) {
@@ -137,6 +210,7 @@ final class TaskQueues {
             // The limit does not apply once only orphans are left, so that a task always finds a worker.
             if (isUntried
                     && task.spec.isAllowedOn(worker.name)
+                    && task.canStartOn(worker)
                     && (isWithinLimit(worker, task) || queuedCount == orphanedTasks.size())) {
                 iterator.remove();
                 return task;
@@ -152,7 +226,8 @@ final class TaskQueues {
     private @Nullable Task stealTask(WorkerState worker) {
         Comparator<WorkerState> byLength = Comparator.comparingInt(other -> other.queue.size());
         List<WorkerState> victims = hasUnrestrictedTasks
-                ? List.of(Collections.max(workers.values(), byLength))
+                ? workers.values().stream().filter(WorkerState::canExport).max(byLength).stream()
+                        .toList()
                 : worker.victims.stream().sorted(byLength.reversed()).toList();
         boolean canStart = worker.runningAttemptCount < worker.slotCount;
         for (WorkerState victim : victims) {
@@ -170,6 +245,8 @@ final class TaskQueues {
     }
 
     private boolean isWithinLimit(WorkerState worker, Task task) {
-        return worker.startedWeight + task.weight <= Math.ceil(maxTotalWeight / availableWorkers.size());
+        long queuedWeight =
+                worker.queue.stream().mapToLong(queued -> queued.weight).sum();
+        return worker.startedWeight + queuedWeight + task.weight <= Math.ceil(maxTotalWeight / availableWorkers.size());
     }
 }

@@ -15,9 +15,14 @@ final class WorkerState {
     /** The workers that have queued tasks with this one among their allowed workers. */
     final Set<WorkerState> victims = new LinkedHashSet<>();
 
+    final HolderLoad load = new HolderLoad();
+
     long startedWeight;
     boolean isAvailable;
     int runningAttemptCount;
+
+    /** The running attempts that are exports of other workers. */
+    int importCount;
 
     @Nullable
     Long failureNanoTime;
@@ -25,5 +30,10 @@ final class WorkerState {
     WorkerState(String name, int slotCount) {
         this.name = name;
         this.slotCount = slotCount;
+    }
+
+    /** More exports would share this worker's processor, so that none of them ends, and each would occupy another worker's memory. */
+    boolean canExport() {
+        return !load.isSource || load.exportCount <= slotCount;
     }
 }

@@ -145,6 +145,26 @@ class TaskDispatcherTest {
         assertThat(results.values()).filteredOn("worker-1"::equals).hasSize(18);
     }
 
+    /** Worker 0 holds the input of all tasks and stalls, so each export waits for it. */
+    @Test
+    void sourceSendsTheInputOfOneTaskMoreThanItHasSlots() {
+        List<TaskSpec> specs = IntStream.range(0, 24)
+                .mapToObj(index -> new TaskSpec(index, 1, "worker-0", null))
+                .toList();
+        AtomicInteger stalledExportCount = new AtomicInteger();
+
+        Map<Integer, String> results =
+                runTasks(8, specs, dispatcher -> dispatcher.protectSources(_ -> true), (worker, _) -> {
+                    if (!worker.equals("worker-0") && !stallEnd.isDone() && stalledExportCount.incrementAndGet() == 3) {
+                        scheduler.startTimer(Duration.ofMillis(600)).thenRun(() -> stallEnd.complete(true));
+                    }
+                    stallEnd.join();
+                });
+
+        assertThat(results).hasSize(24);
+        assertThat(stalledExportCount).hasValue(3);
+    }
+
     private void stallOn(String stalledWorker, String worker) {
         if (worker.equals(stalledWorker)) {
             stallEnd.join();

@@ -122,6 +122,12 @@ public final class SourcePlanner {
                 node.scheduler().getNanoTime());
     }
 
+    /** Returns the workers whose row files the latest generation reads. */
+    public Set<String> listUsedHolders() {
+        BuildSources current = findSources();
+        return current == null ? Set.of() : listHolders(current, current.listUsedShards(_ -> true));
+    }
+
     private static Set<String> listHolders(BuildSources current, Collection<Integer> shardIndexes) {
         return shardIndexes.stream().map(current.holders()::get).collect(Collectors.toCollection(TreeSet::new));
     }

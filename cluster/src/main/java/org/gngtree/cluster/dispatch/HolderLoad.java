@@ -1,0 +1,41 @@
+package org.gngtree.cluster.dispatch;
+
+/**
+ * The tasks that are costly to move and prefer one worker, their <i>holder</i>. An attempt on another worker is an <i>export</i>, for which the
+ * holder must send the input. See journal/build-barriers.md. Not thread-safe.
+ */
+final class HolderLoad {
+    /** Sending a shard took this fraction of the time of building it, on one core. */
+    private static final double EXPORT_COST = 0.4;
+
+    /** Whether the tasks read their input from the holder. Otherwise it is down or replaced, and exports cost it nothing. */
+    boolean isSource;
+
+    /** Whether the holder would end far later than most, or among the first half. Neither holds until that can be told. */
+    boolean isLate;
+
+    boolean isEarly;
+    int exportCount;
+    int queuedCount;
+    private double remainingWeight;
+    private double finishedWork;
+
+    void addTask(Task task) {
+        remainingWeight += (double) task.weight;
+        queuedCount++;
+    }
+
+    void finishTask(Task task, boolean wasExported) {
+        remainingWeight -= (double) task.weight;
+        finishedWork += (wasExported ? EXPORT_COST : 1) * task.weight;
+    }
+
+    double getFinishedWork() {
+        return finishedWork;
+    }
+
+    /** Returns the time at which the holder would end without further exports, in multiples of the elapsed time. {@code priorWork} damps the noise. */
+    double predictEnd(double priorWork) {
+        return 1 + remainingWeight / (finishedWork + priorWork);
+    }
+}
