@@ -2,9 +2,6 @@ package org.gngtree.core.codes;
 
 /** Bounds the distances from a vector by the triangle inequality: the distance to a row's decoded point, plus or minus its error. */
 final class VectorScan extends ProbeScan {
-    /** From this many rows on, decoding the whole block is faster. */
-    private static final int MIN_DENSE_ROW_COUNT = 12;
-
     private final double inverseScale;
 
     VectorScan(TileReader tile, CodeProbe probe, CandidateSink sink) {
@@ -19,7 +16,7 @@ final class VectorScan extends ProbeScan {
 
     @Override
     void offerRows(int blockInTile, long rows) {
-        boolean isDense = Long.bitCount(rows) >= MIN_DENSE_ROW_COUNT;
+        boolean isDense = tile.shouldDecodeBlock(blockInTile, Long.bitCount(rows));
         if (isDense) {
             BlockKernels.SELECTED.measureLanes(tile.decodeBlock(blockInTile), filter.lower, tile.squaredDistances);
         }
