@@ -54,3 +54,9 @@ be reloaded, which was background work. One worker with 13M rows stayed so for f
 | Serving indexes yield to builds and searches only above 13/16 of the heap | That holds 945 MB beside the peak above, and stays below the 7/8 that all pools may take anyway |
 | Paged-out serving codes in use are reloaded as expensive query work | Background work queues behind the build's tasks |
 | Before its commit, a build's indexes are loaded only up to half of the heap | The next sort evicted the others, and they were read again. A live heap above 65% also keeps the collector marking |
+
+On 66 machines, the next night under the standard load took 185 s without an error, and three sampled workers had no full collection. Other changes and slow machines make its time no measure of this one. A further night, with prints, still
+collapsed from one saturated worker, whose searches moved to its replicas. **Two faults of this change added to that,** and are corrected without another measurement:
+
+- Every reservation of a query ran the eviction while the cache was above 5/8, which took 14% of a worker's samples. Queries now start it only above 13/16.
+- A standby index in use had its codes paged out above 5/8. It now yields only above 13/16, still before the serving ones.

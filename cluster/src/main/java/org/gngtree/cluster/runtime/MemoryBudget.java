@@ -40,6 +40,8 @@ public final class MemoryBudget {
     /** The sum of the reservations that count towards the total. */
     private long totalReservedBytes;
 
+    private long buildAndSearchBytes;
+
     private volatile Runnable reclaimer = () -> {};
 
     public MemoryBudget(Scheduler scheduler, long heapBytes) {
@@ -77,10 +79,7 @@ public final class MemoryBudget {
         long manifestBytes = getState(MemoryPool.MANIFEST_CACHE).reservedBytes
                 - getFractionBytes(MemoryPool.UNCHARGED_MANIFEST_FRACTION);
         long otherBytes = totalReservedBytes - cache.reservedBytes + Math.max(0, manifestBytes);
-        long maxTotalBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION);
-        for (Map.Entry<MemoryPool, PoolState> pool : pools.entrySet()) {
-            maxTotalBytes += pool.getKey().isBuildOrSearch() ? pool.getValue().reservedBytes : 0;
-        }
+        long maxTotalBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION) + buildAndSearchBytes;
         long unusedBytes = Math.min(maxTotalBytes, getFractionBytes(heapFraction)) - otherBytes;
         return Math.clamp(unusedBytes, cache.maxChargedBytes, cache.limitBytes);
     }
@@ -165,8 +164,8 @@ public final class MemoryBudget {
         return waiter;
     }
 
-    private synchronized boolean exceedsShardCacheCapacity() {
-        return getState(MemoryPool.SHARD_CACHE).reservedBytes > getShardCacheCapacity();
+    private synchronized boolean exceedsShardCacheCapacity(double heapFraction) {
+        return getState(MemoryPool.SHARD_CACHE).reservedBytes > getShardCacheCapacity(heapFraction);
     }
 
     private synchronized boolean removeWaiter(Waiter waiter) {
@@ -248,7 +247,10 @@ public final class MemoryBudget {
         }
 
         private void reclaimBorrowedBytes() {
-            if (!state.isBorrower && exceedsShardCacheCapacity()) {
+            // The cache can stay above its borrowing capacity for a whole build, and the frequent reservations of
+            // queries must stay cheap.
+            double heapFraction = state.isPerQuery ? MemoryPool.SERVING_FRACTION : MemoryPool.BORROWING_FRACTION;
+            if (!state.isBorrower && exceedsShardCacheCapacity(heapFraction)) {
                 reclaimer.run();
             }
         }
@@ -275,6 +277,7 @@ public final class MemoryBudget {
                 sharedBytes -= computeSharedIncrease(byteCount);
                 totalReservedBytes += byteCount - heldBytes;
             }
+            buildAndSearchBytes += state.isBuildOrSearch ? byteCount - heldBytes : 0;
             state.reservedBytes += byteCount - heldBytes;
             heldBytes = byteCount;
         }
@@ -303,6 +306,8 @@ public final class MemoryBudget {
         private final long maxChargedBytes;
         private final boolean isCache;
         private final boolean isBorrower;
+        private final boolean isPerQuery;
+        private final boolean isBuildOrSearch;
         private final boolean countsTowardsTotal;
         private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
 
@@ -315,6 +320,8 @@ public final class MemoryBudget {
             guaranteedBytes = pool.computeGuaranteedBytes(heapBytes);
             unconditionalBytes = pool.computeUnconditionalBytes(heapBytes);
             isCache = pool.isCache();
+            isPerQuery = pool.isPerQuery();
+            isBuildOrSearch = pool.isBuildOrSearch();
             countsTowardsTotal = pool != MemoryPool.MANIFEST_CACHE;
             isBorrower = pool == MemoryPool.SHARD_CACHE;
             maxChargedBytes = isBorrower ? (long) (heapBytes * MemoryPool.OWN_SHARD_CACHE_FRACTION) : Long.MAX_VALUE;

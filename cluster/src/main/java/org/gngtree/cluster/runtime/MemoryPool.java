@@ -73,7 +73,7 @@ public enum MemoryPool {
     public static final double BORROWING_FRACTION = 5.0 / 8;
 
     /**
-     * The same for the indexes that this worker answers from, as far as {@link #isBuildOrSearch} pools take the difference. Searches without
+     * The same for the indexes that queries use, as far as {@link #isBuildOrSearch} pools take the difference. Searches without
      * their codes saturate the worker, so its build would never return that memory. See journal/night-latency.md.
      */
     public static final double SERVING_FRACTION = 13.0 / 16;
@@ -116,6 +116,14 @@ public enum MemoryPool {
     boolean isBuildOrSearch() {
         return switch (this) {
             case BUILD_TASKS, BUILD_CACHE, INDEX_IMAGES, SORTS, SMALL_SEARCHES, BATCH_SEARCHES -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether ordinary queries change the pool, and so thousands of times a second. */
+    boolean isPerQuery() {
+        return switch (this) {
+            case SMALL_REQUESTS, BATCH_REQUESTS, QUERY_MESSAGES, MERGES, SMALL_SEARCHES, BATCH_SEARCHES -> true;
             default -> false;
         };
     }

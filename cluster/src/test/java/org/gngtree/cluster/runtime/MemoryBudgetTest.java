@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -174,6 +175,19 @@ class MemoryBudgetTest {
         assertThat(sumUsage(MemoryBudget.Usage::reservedBytes))
                 .isEqualTo(budget.getFractionBytes(
                         MemoryPool.BORROWING_FRACTION + MemoryPool.UNCHARGED_MANIFEST_FRACTION));
+    }
+
+    @Test
+    void searchesReclaimTheShardCacheOnlyAboveItsServingCapacity() {
+        budget.openReservation(MemoryPool.SHARD_CACHE).forceResize(HEAP_BYTES * 3 / 8);
+        budget.openReservation(MemoryPool.SORTS).forceResize(HEAP_BYTES * 3 / 8);
+        AtomicInteger reclaimCount = new AtomicInteger();
+        budget.setReclaimer(reclaimCount::incrementAndGet);
+
+        budget.reserveBytes(MemoryPool.SMALL_SEARCHES, MEBIBYTE).close();
+        assertThat(reclaimCount).hasValue(0);
+        budget.reserveBytes(MemoryPool.BATCH_SEARCHES, HEAP_BYTES / 8);
+        assertThat(reclaimCount).hasValue(1);
     }
 
     private void fillShardCache() {

@@ -30,14 +30,14 @@ final class TileReader implements AutoCloseable {
     static final int STAGE_SIZE = TILE_BLOCK_COUNT * FULL_BLOCK_SIZE;
     private static final int CACHE_LINE_SIZE = 64;
 
-/** From this many rows on, decoding the whole block is faster. */
-private static final int MIN_DECODING_ROW_COUNT = 12;
+    /** From this many rows on, decoding the whole block is faster. */
+    private static final int MIN_DECODING_ROW_COUNT = 12;
 
-/** The same for measuring a block that is decoded already. */
-private static final int MIN_MEASURING_ROW_COUNT = 2;
+    /** The same for measuring a block that is decoded already. */
+    private static final int MIN_MEASURING_ROW_COUNT = 2;
 
-/** The decoded blocks fit the L2 cache. */
-private static final int MAX_DECODED_BYTES = 512 << 10;
+    /** The decoded blocks fit the L2 cache. */
+    private static final int MAX_DECODED_BYTES = 512 << 10;
 
     /** Holds at most one reader for each thread that has scanned at the same time. */
     private static final Deque<TileReader> POOL = new ConcurrentLinkedDeque<>();
@@ -55,15 +55,15 @@ private static final int MAX_DECODED_BYTES = 512 << 10;
     private @Nullable CodeSegment segment;
     private long[] loadedSlices = {};
     private float[] positions = {};
-    
-/** The decoded points of the tile's blocks, for the later probes. */
-private float[][] decodedBlocks = {};
 
-/** For each entry of {@link #decodedBlocks}, the block that it holds, or -1. */
-private final int[] decodedBlockIndexes = new int[TILE_BLOCK_COUNT];
+    /** The decoded points of the tile's blocks, for the later probes. */
+    private float[][] decodedBlocks = {};
 
-/** For each block, the rows that all probes have passed to {@link #shouldDecodeBlock}. */
-private final int[] measuredRowCounts = new int[TILE_BLOCK_COUNT];
+    /** For each entry of {@link #decodedBlocks}, the block that it holds, or -1. */
+    private final int[] decodedBlockIndexes = new int[TILE_BLOCK_COUNT];
+
+    /** For each block, the rows that all probes have passed to {@link #shouldDecodeBlock}. */
+    private final int[] measuredRowCounts = new int[TILE_BLOCK_COUNT];
 
     private int firstBlock;
     private boolean isShared;
@@ -79,10 +79,11 @@ private final int[] measuredRowCounts = new int[TILE_BLOCK_COUNT];
             reader.positions = new float[CodeBasis.padDimension(segment.basis.dimension)];
         }
         int valueCount = segment.basis.dimension * BLOCK_ROW_COUNT;
-if (reader.decodedBlocks.length == 0 || reader.decodedBlocks[0].length != valueCount) {
-reader.decodedBlocks = new float[Math.clamp(MAX_DECODED_BYTES / Float.BYTES / valueCount, 1, TILE_BLOCK_COUNT)][valueCount];
-}
-if (reader.buffer.byteSize() < getOffset(segment.stageCount, 0)) {
+        if (reader.decodedBlocks.length == 0 || reader.decodedBlocks[0].length != valueCount) {
+            reader.decodedBlocks = new float
+                    [Math.clamp(MAX_DECODED_BYTES / Float.BYTES / valueCount, 1, TILE_BLOCK_COUNT)][valueCount];
+        }
+        if (reader.buffer.byteSize() < getOffset(segment.stageCount, 0)) {
             reader.buffer = Arena.ofAuto().allocate(getOffset(segment.stageCount, 0), CACHE_LINE_SIZE);
         }
         return reader;
@@ -132,8 +133,8 @@ if (reader.buffer.byteSize() < getOffset(segment.stageCount, 0)) {
     void selectTile(int tile) {
         firstBlock = tile * TILE_BLOCK_COUNT;
         Arrays.fill(loadedSlices, 0);
-Arrays.fill(decodedBlockIndexes, -1);
-Arrays.fill(measuredRowCounts, 0);
+        Arrays.fill(decodedBlockIndexes, -1);
+        Arrays.fill(measuredRowCounts, 0);
     }
 
     int getFirstRow() {
@@ -234,23 +235,24 @@ Arrays.fill(measuredRowCounts, 0);
         return positions;
     }
 
-/** Returns whether {@link #decodeBlock} is faster than {@link #readPositions} for {@code rowCount} rows, given the earlier probes of this tile. */
-boolean shouldDecodeBlock(int blockInTile, int rowCount) {
-measuredRowCounts[blockInTile] += rowCount;
-boolean keepsBlocks = isShared && decodedBlocks.length == TILE_BLOCK_COUNT;
-return rowCount >= MIN_MEASURING_ROW_COUNT && (keepsBlocks ? measuredRowCounts[blockInTile] : rowCount) >= MIN_DECODING_ROW_COUNT;
-}
+    /** Returns whether {@link #decodeBlock} is faster than {@link #readPositions} for {@code rowCount} rows, given the earlier probes of this tile. */
+    boolean shouldDecodeBlock(int blockInTile, int rowCount) {
+        measuredRowCounts[blockInTile] += rowCount;
+        boolean keepsBlocks = isShared && decodedBlocks.length == TILE_BLOCK_COUNT;
+        return rowCount >= MIN_MEASURING_ROW_COUNT
+                && (keepsBlocks ? measuredRowCounts[blockInTile] : rowCount) >= MIN_DECODING_ROW_COUNT;
+    }
 
-/** Returns the decoded points of a block as the columns of {@link BlockKernels}, in a buffer that a later call may overwrite. */
-float[] decodeBlock(int blockInTile) {
-// The blocks of a single probe stay in the L1 cache if they share one buffer.
-int entry = isShared ? blockInTile % decodedBlocks.length : 0;
-float[] decodedBlock = decodedBlocks[entry];
-if (decodedBlockIndexes[entry] == blockInTile) {
-return decodedBlock;
-}
-decodedBlockIndexes[entry] = blockInTile;
-CodeSegment codes = getSegment();
+    /** Returns the decoded points of a block as the columns of {@link BlockKernels}, in a buffer that a later call may overwrite. */
+    float[] decodeBlock(int blockInTile) {
+        // The blocks of a single probe stay in the L1 cache if they share one buffer.
+        int entry = isShared ? blockInTile % decodedBlocks.length : 0;
+        float[] decodedBlock = decodedBlocks[entry];
+        if (decodedBlockIndexes[entry] == blockInTile) {
+            return decodedBlock;
+        }
+        decodedBlockIndexes[entry] = blockInTile;
+        CodeSegment codes = getSegment();
         for (int stage = 0; stage < codes.stageCount; stage++) {
             loadStage(stage, getSlicesOfBlock(blockInTile));
             int offset = getOffset(stage, blockInTile);

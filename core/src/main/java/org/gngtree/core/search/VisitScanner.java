@@ -84,8 +84,9 @@ final class VisitScanner {
             return false;
         }
         // Among duplicates of the query, and in a full page, the ids decide without the box.
-boolean isAccepted = candidates.canAccept(node.minId(), node.maxId(), 0) &&
-candidates.canAccept(node.minId(), node.maxId(), shape.measureBox(node.box(), candidates.getLimit()));
+        boolean isAccepted = candidates.canAccept(node.minId(), node.maxId(), 0)
+                && candidates.canAccept(
+                        node.minId(), node.maxId(), shape.measureBox(node.box(), candidates.getLimit()));
         if (!isAccepted) {
             search.getNodeTests().countExclusion();
         }

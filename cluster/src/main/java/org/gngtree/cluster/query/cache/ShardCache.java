@@ -248,16 +248,12 @@ public final class ShardCache {
     /** Evicts what is worth less than index {@code name}, and returns whether that fits. */
     private boolean makeRoom(String name) {
         long byteCount = estimateBytes(name);
-        boolean isServing = roles.isServing(name);
-        BooleanSupplier lacksRoom =
-                () -> !fitsShare(byteCount, 1, isServing ? MemoryPool.SERVING_FRACTION : MemoryPool.BORROWING_FRACTION);
+        BooleanSupplier lacksRoom = () -> !fitsShare(byteCount, 1, MemoryPool.SERVING_FRACTION);
         evictIdleStandbyEntries(byteCount);
         if (roles.isPreferred(name)) {
             evictEntries(entry -> !roles.isPreferred(entry.name), lacksRoom);
         }
-        if (isServing) {
-            evictEntries(this::isUpcoming, lacksRoom);
-        }
+        evictEntries(this::isUpcoming, lacksRoom);
         return !lacksRoom.getAsBoolean();
     }
 
@@ -280,8 +276,13 @@ public final class ShardCache {
         BooleanSupplier exceedsCapacity = () -> exceedsCapacity(0, MemoryPool.BORROWING_FRACTION);
         evictEntries(entry -> isIdle(entry) && !roles.isPreferred(entry.name), exceedsCapacity);
         evictEntries(this::isUpcoming, exceedsCapacity);
-        pageOutEntries(entry -> !roles.isPreferred(entry.name), exceedsCapacity);
+
         BooleanSupplier exceedsServingCapacity = () -> exceedsCapacity(0, MemoryPool.SERVING_FRACTION);
+        if (!exceedsServingCapacity.getAsBoolean()) {
+            return;
+        }
+
+        pageOutEntries(entry -> !roles.isPreferred(entry.name), exceedsServingCapacity);
         evictEntries(entry -> !roles.isPreferred(entry.name), exceedsServingCapacity);
         pageOutEntries(_ -> true, exceedsServingCapacity);
         evictEntries(_ -> true, exceedsServingCapacity);
@@ -303,7 +304,7 @@ public final class ShardCache {
             return;
         }
         for (Entry entry : listEntriesByLastUse()) {
-            if (condition.getAsBoolean() && filter.test(entry) && removeUnusedEntry(entry)) {
+            if (filter.test(entry) && condition.getAsBoolean() && removeUnusedEntry(entry)) {
                 releaseBytesAbove(entry, 0);
             }
         }
@@ -315,7 +316,7 @@ public final class ShardCache {
             return;
         }
         for (Entry entry : listEntriesByLastUse()) {
-            if (!entry.shard.isPagedOut() && condition.getAsBoolean() && filter.test(entry)) {
+            if (!entry.shard.isPagedOut() && filter.test(entry) && condition.getAsBoolean()) {
                 pageOutEntry(entry);
             }
         }
