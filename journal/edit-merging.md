@@ -27,6 +27,11 @@ an old revision for its row count. Workers cache only the union, and a tree of t
 
 The price is that a merge after the backup looks like a lost deletion, so the operator must decide although nothing was lost.
 
+## A running request
+
+A request names edit files from the catalog at its start, and a node looked those names up in its current one. An independent run with one correction per second therefore
+saw 7 of about 8,000 reads fail with 503 on healthy nodes. Each node now remembers the replicas of a replaced file for the 60 s that they stay on the disks.
+
 ## Measurements
 
 In the run of [corrections](corrections.md#measurements), the 100 edit files were one file on the disks 141 s after the last edit. A filtered query took a median of

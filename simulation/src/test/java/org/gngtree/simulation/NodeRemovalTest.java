@@ -54,6 +54,27 @@ class NodeRemovalTest {
     }
 
     @Test
+    void readmissionOfAStoppedWorkerCanBeRepeated() {
+        scripted.runUnchecked(() -> {
+            SimulatedNode worker = scripted.cluster.getNode("worker-0");
+            stopWorker(worker);
+            removeNode(worker, "first");
+
+            for (int attempt = 0; attempt < 3; attempt++) {
+                scripted.client.callNode(scripted.cluster.getNode("worker-1"), api -> {
+                    api.addNode(worker.getName(), "add");
+                    return true;
+                });
+                scripted.client.sleep(Duration.ofSeconds(10));
+            }
+
+            scripted.cluster.startNode(worker);
+            scripted.convergence.awaitNodes();
+            assertThat(isMember(worker)).isTrue();
+        });
+    }
+
+    @Test
     void removedWorkerRegistersOnlyAfterItsReadmission() {
         Map<String, ClusterNode> nodes = new HashMap<>();
         scripted = new ScriptedCluster(createFactory(nodes::put));

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.gngtree.api.Answer;
 import org.gngtree.api.Candidate;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
@@ -157,6 +159,22 @@ class UpdateTest {
                             "update"));
             deletion.join();
             resume.run();
+        });
+    }
+
+    /** The scan names the edit files in its calls, which arrive after their merge. No worker has needed the files before. */
+    @Test
+    void runningScanReadsTheEditFilesThatAMergeHasReplaced() {
+        scenario.runWithVersion(() -> {
+            IntStream.range(0, 20).forEach(index -> scenario.deletePersons("p" + index));
+            client.sleep(Duration.ofSeconds(65));
+            assertThat(scenario.listEdits()).hasSize(20);
+            scenario.cluster.getNetwork().delayCalls(_ -> true, "query.scan", Duration.ofSeconds(25));
+
+            Answer answer = client.callNode(client.drawNode(), api -> api.runScan(DATASET, DeletionScenario.ALL_ROWS));
+
+            assertThat(scenario.listEdits()).hasSizeLessThan(20);
+            scenario.checkAnswer(DeletionScenario.ALL_ROWS, answer);
         });
     }
 

@@ -2,6 +2,7 @@ package org.gngtree.cluster.edit;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
@@ -25,11 +26,14 @@ public final class EditCache {
 
     private final NodeContext node;
     private final BlobTransfer transfer;
+    private final ReplacedEditFiles replacedFiles;
     private final Memoizer<String, Contents> contentsByFileName = new Memoizer<>();
 
     public EditCache(NodeContext node, BlobTransfer transfer) {
         this.node = node;
         this.transfer = transfer;
+        replacedFiles = new ReplacedEditFiles(node);
+        node.catalogClient().addListener(replacedFiles::recordChange);
     }
 
     /** Returns the ids that the edit files {@code fileNames} delete. */
@@ -90,6 +94,7 @@ public final class EditCache {
                 .map(Edit::fileName)
                 .collect(Collectors.toSet());
         contentsByFileName.removeKeys(name -> !usedNames.contains(name));
+        replacedFiles.discardExpiredEntries();
     }
 
     private List<Contents> loadFiles(List<String> fileNames) {
@@ -110,16 +115,13 @@ public final class EditCache {
         return new Contents(EditFile.uniteDeletedIds(sections), Corrections.fromSections(sections));
     }
 
-    /** Reads the listed file {@code name} without keeping it. */
+    /** Reads the listed or recently replaced file {@code name} without keeping it. */
     public List<EditSection> fetchSections(String name) {
-        Blob blob = node.catalogClient().lookUp(catalog -> {
-            Blob listed = catalog.blobs().get(name);
-            if (listed == null) {
-                throw new ApiException(
-                        ErrorCode.UNAVAILABLE, "the catalog of " + node.getName() + " lacks file " + name);
-            }
-            return listed;
-        });
+        Blob blob = node.catalogClient()
+                .lookUp(catalog -> Optional.ofNullable(catalog.blobs().get(name))
+                        .or(() -> replacedFiles.findBlob(name))
+                        .orElseThrow(() -> new ApiException(
+                                ErrorCode.UNAVAILABLE, "the catalog of " + node.getName() + " lacks file " + name)));
         return new EditFile(name, transfer.loadBytes(blob)).decodeSections();
     }
 
