@@ -77,7 +77,7 @@ Three zones of two workers also never gave a half on each program.
 
 The changelog's steps were followed once, on a TLS cluster of 0.4.0 with four workers and three versions of up to 420,000 labelled real rows. 93 kNN, radius and box queries gave the same ids, distances
 and labels as before, and every version verified. A deletion and a correction applied to the old versions. Nights, a new attribute, a rollback, erasure, and a named token with its revocation on all seven nodes worked,
-and the answers after each build equalled a scan. Starting 0.4.0 again elected no leader within 25 s, and the data verified afterwards.
+and the answers of two nights and of the rollback equalled a scan. Starting 0.4.0 again elected no leader within 25 s, and the data verified afterwards.
 
 One step was missing. Release 0.4.0 did not record the label column, so a first import without `--label-column` stores no labels, with only the message that names the omitted column.
 
