@@ -68,7 +68,7 @@ optimizing compiler it takes 12 to 19 CPU seconds. One such run took 52 s, while
 
 `DeletionFaultTest` simulates exports and restores beside edits and random faults. On real processes, `ExportClient` exports the dataset whose rows are being deleted and corrected, restores it, and builds and
 reads the copy. `EXPORTED_ROWS` compares each copy with the rows of its export's revision. The first run had 73 cases, two kills of the leader and a worker, two power losses, and no violation.
-`ExportCheckTest` falsifies a history in nine ways.
+`ExportCheckTest` falsifies a history in nine ways, and the planted bug `export-omits-corrections` was caught on its first run, with 7 violations.
 
 ## A failure
 
