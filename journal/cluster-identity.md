@@ -85,7 +85,7 @@ about 35 nodes on 8 cores; an earlier run without the optimizing compiler took 2
 
 ## Size
 
-The target was fewer than the 8,244 lines that `raft` and `membership` had in 0.4.0. It is missed: they have 8,533. Adoption and restore take nearly as many lines as the
+The target was fewer than the 8,244 lines that `raft` and `membership` had in 0.4.0. It is missed: they have about 8,550. Adoption and restore take nearly as many lines as the
 inference that they replace, about 700. Relayed catalog updates (166 lines in their two classes), key revocation and feature levels came on top.
 
 A reading of both packages found no unused method or field, and nothing of `RecoveryPermit` or `KnownEpochs`. It removed 51 lines of duplicates: five CRC32C computations, six
