@@ -2,14 +2,14 @@ package org.gngtree.cluster.speed;
 
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.cluster.rpc.StragglerMonitor;
 
 /** Collects this node's next {@link SpeedReport}, and holds the leader's conclusions from those of all nodes. Thread-safe. */
 public final class NodeSpeeds implements StragglerMonitor {
-    private final Set<String> overdueNodes = new ConcurrentSkipListSet<>();
-    private final Set<String> stragglers = new ConcurrentSkipListSet<>();
-    private final Set<String> lateSearchNodes = new ConcurrentSkipListSet<>();
+    private final Set<String> overdueNodes = ConcurrentHashMap.newKeySet();
+    private final Set<String> stragglers = ConcurrentHashMap.newKeySet();
+    private final Set<String> lateSearchNodes = ConcurrentHashMap.newKeySet();
     private volatile LocalState localState = LocalState.STARTED;
     private volatile Set<String> slowNodes = Set.of();
     private volatile Set<String> slowSearchNodes = Set.of();
@@ -88,6 +88,7 @@ public final class NodeSpeeds implements StragglerMonitor {
         startingNodes = newStartingNodes;
     }
 
+    /** {@code names} must not be a sorted set, whose copy fails if another thread shrinks it meanwhile. */
     private static Set<String> drainNames(Set<String> names) {
         Set<String> drained = new TreeSet<>(names);
         names.removeAll(drained);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.BuildSources;
@@ -36,7 +37,7 @@ public final class SourcePlanner {
     private final Set<Integer> unreadableShards = new ConcurrentSkipListSet<>();
 
     /** The holders of the reports since the last decision that are down, or to which a call has failed. */
-    private final Set<String> suspectedHolders = new ConcurrentSkipListSet<>();
+    private final Set<String> suspectedHolders = ConcurrentHashMap.newKeySet();
 
     private CompletableFuture<Boolean> decision = CompletableFuture.completedFuture(true);
 
