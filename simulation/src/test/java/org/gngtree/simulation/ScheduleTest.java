@@ -129,6 +129,8 @@ class ScheduleTest {
             }
             cluster.getNodes().forEach(node -> node.getMachine().setWallClockOffset(0));
             assertCommittedRuns(dueTime, dueTime.plus(PERIOD));
+            assertThat(schedule.getStatus().lastBuild().submitTime())
+                    .isBetween(dueTime.plus(PERIOD), dueTime.plus(PERIOD).plus(RECOVERY_TIME));
         });
     }
 

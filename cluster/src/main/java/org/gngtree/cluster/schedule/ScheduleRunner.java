@@ -77,12 +77,8 @@ public final class ScheduleRunner {
         if (isDeferred || (due == null && step.timeline().equals(schedule.timeline()))) {
             return;
         }
-        leadership.commitCommand(new ScheduleCommands.AdvanceSchedule(
-                dataset.name(),
-                schedule.revision(),
-                step.timeline(),
-                due,
-                node.scheduler().getEpochMillis()));
+        leadership.commitCommand(
+                new ScheduleCommands.AdvanceSchedule(dataset.name(), schedule.revision(), step.timeline(), due, now));
         if (due == null) {
             LOG.warn(
                     "The nodes' clocks have jumped, and read {}; the next build of {} is due at {}",
