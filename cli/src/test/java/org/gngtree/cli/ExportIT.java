@@ -1,6 +1,7 @@
 package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ExportDirectory;
+import org.gngtree.api.ExportLocation;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
 import org.gngtree.client.GngTreeClient;
@@ -120,6 +122,21 @@ class ExportIT extends ImportFixture {
 
         assertThat(outside).isEmptyDirectory();
         assertRowCount(runCommand("export", "--output", outside), 300);
+    }
+
+    /** A client repeats a request whose reply it has missed. */
+    @Test
+    void repetitionOfAFailedExportNamesTheCause() throws IOException {
+        Path occupied = writeRows("occupied/a.csv", 0);
+        runImport(occupied, "--vector-column=x").assertSuccess();
+        ExportLocation location = new ExportLocation(occupied.getParent().toString(), null);
+
+        try (GngTreeClient client = createClient()) {
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThatThrownBy(() -> client.writeExport(dataset, location, "repeated-export"))
+                        .hasMessageContaining("contains a.csv");
+            }
+        }
     }
 
     private Path writeRows(String fileName, int firstRow) throws IOException {

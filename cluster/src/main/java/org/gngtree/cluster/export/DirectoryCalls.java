@@ -38,12 +38,12 @@ final class DirectoryCalls {
                 .getFirst();
     }
 
-    /** Closes the import {@code id} unless {@code error} lets the client repeat its request, and returns {@code error}. */
+    /** Closes the import {@code id} unless {@code error} is retryable, and returns {@code error}. A repetition of the request then gets its message. */
     static ApiException abortUnlessRetryable(NodeContext node, long id, ApiException error) {
         if (!error.getCode().isRetryable()) {
             Tasks.tryAction(
                     "Aborting import " + id,
-                    () -> node.catalogClient().submitCommand(new ImportCommands.AbortImport(id)));
+                    () -> node.catalogClient().submitCommand(new ImportCommands.AbortImport(id, error.getMessage())));
         }
         return error;
     }
