@@ -20,3 +20,15 @@ Beside other jobs, a Raft server took the ephemeral port of a closed fake node i
 
 **Result.** With nothing else running, `.ci/run` took 11 min 13 s at `dcc9b069`. The command's tests, the process tests, the simulation and the linters each take 8 to 10 minutes of that.
 Beside eight builds and test runs it took 17 minutes, and at a load average of 400 a coordinator was not ready within 180 s, so the run needs the machine to itself.
+
+**A run under load is a useful test.** At a load average of 350, `27e888fb` failed in five ways, of which three were defects of the product:
+
+| Failure | Cause | Change |
+|---|---|---|
+| A row read got status 500 | `new TreeSet<>(set)` reads the size of a sorted set before its elements, and two threads drained the set of overdue nodes | The set is unsorted |
+| A scheduled build's `submit_time` was 79 s after its due time | The due time follows the median clock, and `submit_time` followed the leader's | Both follow the median |
+| A refused export reported "no open export" | The client repeated the request, and the first attempt had closed the export | The closed export keeps the cause |
+| `tar` failed while copying the sources for the linters | The Python job created its directory meanwhile | The copy omits `clients` |
+| `cluster status` reported running nodes as unresponsive | Probably the command's first TLS handshake exceeded its 3 s | The test waits until both are ready |
+
+The demo under `strace` also missed its 180 s in that run, which is unchanged.

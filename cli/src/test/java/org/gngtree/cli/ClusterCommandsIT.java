@@ -214,7 +214,10 @@ class ClusterCommandsIT {
         assertThat(client.runCommand("dataset", "list", "--json").parseJson()).hasToString("{\"datasets\":[]}");
 
         Files.writeString(clusterDirectory.resolve("admin.token"), "revoked");
-        assertThat(runClusterCommand("status").findValuesAsString("state")).containsOnly("ready");
+        // On a busy machine, a TLS handshake can exceed the timeout of a status request. A refused token fails at once.
+        Waiting.waitUntil(
+                "both nodes are ready",
+                () -> runClusterCommand("status").findValuesAsString("state").equals(List.of("ready", "ready")));
         Files.delete(clusterDirectory.resolve("query.token"));
         launcher.runCommand("cluster", "start", "--directory", clusterDirectory).assertFailure("admin.token");
     }

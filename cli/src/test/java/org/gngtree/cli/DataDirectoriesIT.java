@@ -1,16 +1,15 @@
 package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gngtree.cli.Waiting.waitUntil;
 
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.cli.loopback.FreePorts;
@@ -109,7 +108,7 @@ class DataDirectoriesIT {
         });
     }
 
-    private void requireValidVersion() throws InterruptedException {
+    private void requireValidVersion() throws Exception {
         waitUntil("all nodes are alive", this::areAllNodesAlive);
         waitUntil(
                 "all replicas are confirmed",
@@ -156,13 +155,5 @@ class DataDirectoriesIT {
                                 .toArray())
                 .assertSuccess()
                 .parseJson();
-    }
-
-    private static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
-        Instant deadline = Instant.now().plusSeconds(120);
-        while (!condition.getAsBoolean()) {
-            assertThat(Instant.now()).as("the time at which " + description).isBefore(deadline);
-            Thread.sleep(200);
-        }
     }
 }
