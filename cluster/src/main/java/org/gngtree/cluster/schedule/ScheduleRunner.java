@@ -27,7 +27,6 @@ public final class ScheduleRunner {
     /** Exceeds the error of two readings. */
     private static final Duration MIN_JUMP = ClusterClock.POLL_TIMEOUT.multipliedBy(3);
 
-    private final NodeContext node;
     private final Leadership leadership;
     private final ClusterClock clock;
 
@@ -35,7 +34,6 @@ public final class ScheduleRunner {
     private final Map<String, Long> clockOffsetsMillis = new HashMap<>();
 
     public ScheduleRunner(NodeContext node, Leadership leadership) {
-        this.node = node;
         this.leadership = leadership;
         this.clock = new ClusterClock(node, leadership);
     }
