@@ -82,6 +82,9 @@ Simulated with the real dispatcher and a model of shared processors: 200 workers
 
 The slowest holder still sets the time, at about 0.6 of what it would need alone. Only a [replacement](K400-replacement-cascade.md) of its row files removes that bound, and one stalled all builders for 29 s.
 
+**The commit** of that night waited 7.4 s for the last worker to load its indexes. A worker that needs over 15 s and four times the median is dropped from its replicas, and the publication starts again.
+It now confirms its durable files after 12 s, and a query loads what is still missing. Only such a straggler loads after the commit.
+
 ## What stays idle
 
 - **`partition` waits for its slowest worker,** because only the holder can read a row file, and the placement needs all counts. Under heavy load the median worker ended after 21 s, and the last after 49.

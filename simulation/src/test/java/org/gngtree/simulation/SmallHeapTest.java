@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -175,6 +176,35 @@ class SmallHeapTest {
 
             assertThat(getResidentBytes(budget)).isGreaterThanOrEqualTo(servingBytes);
             awaitCommit(scripted, buildId);
+            requireAnswers(scripted, 2);
+        });
+    }
+
+    /** A worker that misses the leader's deadline is dropped from the replicas, although only it has the row files. */
+    @Test
+    void saturatedWorkerConfirmsItsFilesAlthoughItStillLoadsThem() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 12 * TENTH_HEAP_ROW_COUNT);
+            // This keeps the next version out of the cache until the commit.
+            MemoryBudget.Reservation reservation = Collections.max(
+                            budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes))
+                    .reserveBytes(MemoryPool.LARGE_REQUESTS, 3 * HEAP_BYTES);
+            Machine worker = scripted.cluster.getNode("worker-0").getMachine();
+            scripted.cluster.addListener(new ClusterListener() {
+                @Override
+                public void observeMessage(
+                        SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                    if (method.equals("version.load") && (reply ? source : target).isWorker()) {
+                        reservation.close();
+                        worker.setBackgroundSlowdown(reply ? 1 : 100_000);
+                    }
+                }
+            });
+
+            BuildStatus build = scripted.builds.awaitBuild(submitBuild(scripted, 2));
+
+            assertThat(build.phaseSeconds().get("commit")).isBetween(5.0, 15.0);
             requireAnswers(scripted, 2);
         });
     }

@@ -32,6 +32,13 @@ public final class VersionLoader {
     private static final HedgePolicy STRAGGLER_POLICY =
             new HedgePolicy(Duration.ofSeconds(15), 4, Duration.ofMinutes(5));
 
+    /**
+     * A worker confirms its durable files after this long, even while it still preloads them. A straggler's files would be copied to other
+     * workers, which have no row files.
+     */
+    private static final Duration MAX_LOAD_DURATION =
+            STRAGGLER_POLICY.minDelay().minusSeconds(3);
+
     /** Short, because each activation takes this long while a machine is switched off. */
     private static final Duration DOWN_NODE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -135,18 +142,28 @@ public final class VersionLoader {
     }
 
     private LoadReply loadLocalFiles(LoadRequest request) {
+        long startNanoTime = node.scheduler().getNanoTime();
         Set<String> names = new TreeSet<>();
         Blob manifest = request.manifest();
         if (Tasks.tryAction("Loading " + manifest.name(), () -> manifests.loadManifest(manifest))
                 && store.hasBlob(manifest)) {
             names.add(manifest.name());
         }
-        node.tasks().mapParallel(request.shards(), node.getTaskSlotCount(), this::preloadIfPreferred);
-        // A running load counts with an upper estimate of its size, so an index that was skipped may fit now.
-        request.shards().forEach(this::preloadIfPreferred);
+        CompletableFuture<Boolean> preload = node.tasks().forkTask(() -> preloadShards(request.shards()));
+        Duration timeout = MAX_LOAD_DURATION.minus(node.tasks().getElapsed(startNanoTime));
+        if (node.tasks().awaitDone(preload, timeout.isNegative() ? Duration.ZERO : timeout)) {
+            Tasks.joinUnwrapped(preload);
+        }
         // The other replicas were checksummed on receipt. A load that fails marks its file as damaged.
         request.shards().stream().filter(store::hasBlob).map(Blob::name).forEach(names::add);
         return new LoadReply(names);
+    }
+
+    private boolean preloadShards(List<Blob> blobs) {
+        node.tasks().mapParallel(blobs, node.getTaskSlotCount(), this::preloadIfPreferred);
+        // A running load counts with an upper estimate of its size, so an index that was skipped may fit now.
+        blobs.forEach(this::preloadIfPreferred);
+        return true;
     }
 
     private boolean preloadIfPreferred(Blob shard) {
