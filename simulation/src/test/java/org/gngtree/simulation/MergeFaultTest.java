@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Imports small chunks, removes files, deletes rows and builds under random faults, so that merges and splits meet all of them. */
 class MergeFaultTest {
     private static final Duration FAULT_DURATION = Duration.ofMinutes(4);
+    private static final int MAX_FAULT_PERIOD_COUNT = 3;
     private static final int MAX_ROW_COUNT = 3000;
 
     private DeletionScenario scenario;
@@ -72,12 +73,16 @@ class MergeFaultTest {
                 new FaultInjector(scenario.cluster, faults, random.drawElements(List.of(FaultKind.values()), 8));
         scenario.cluster.addListener(injector);
         injector.startInjection();
-        CompletableFuture<Void> end = scenario.cluster.getClientProcess().startTimer(FAULT_DURATION);
+        CompletableFuture<Void> end = new CompletableFuture<>();
         List<CompletableFuture<Void>> tasks = List.of(
                 repeatUntil(end, 3, 15, this::changeRows),
                 repeatUntil(end, 40, 120, () -> scenario.awaitBuild(scenario.submitBuild())),
                 repeatUntil(end, 2, 10, this::sendQuery));
-        end.join();
+        // The drawn removals can keep the chunks below the minimum of a merge for one period.
+        for (int period = 0; period < MAX_FAULT_PERIOD_COUNT && (period == 0 || !hasMergedFile); period++) {
+            scenario.cluster.getClientProcess().startTimer(FAULT_DURATION).join();
+        }
+        end.complete(null);
         injector.stopInjection();
         scenario.scripted.convergence.waitUntilResolved(
                 "faults-end", () -> injector.hasActiveFault() ? "a fault is active" : null);
