@@ -21,6 +21,7 @@ Not changed:
 
 - **The waves of training.** The second has 32 tasks because the root has 32 children, and each trains on at most 262,144 rows whatever the dataset. The earlier forecast of a fivefold growth was wrong.
 - **`ReplicaReconciler`.** It visits all 120,000 files only when the catalog's files change, which a night does about four times.
+- **A simulation of the whole cluster** with 560 workers was tried as a profile, and had not finished its training after three minutes.
 - **A first build's calls.** Its runs are [merged](bucketed-shuffle.md#merging-runs) at that size, so a call reads two ranges of 60 KB, not many of a few KB. Fewer calls would need 2.7 GB more scratch space.
 
 A profile now has the leader's serial steps as spans: `Collect results`, `Place subtrees`, `Create manifest`, `Store manifest` and `Load version`.
@@ -79,6 +80,8 @@ Simulated with the real dispatcher and a model of shared processors: 200 workers
 | The same, and a late holder starts nothing beside three moves | 78-88 | 176-187 | 256-292 | 29 |
 | The previous row with a limit of two | 84-96 | 194-214 | 267-296 | 24 |
 | The same with three, and late from 1.2 times the median | 86-90 | 168-190 | 253-294 | 29 |
+
+With 996 workers, the middle case took 177 to 181 s. No night without a fault has finished on the 66 workers since this change, so its gain is only simulated.
 
 The slowest holder still sets the time, at about 0.6 of what it would need alone. Only a [replacement](K400-replacement-cascade.md) of its row files removes that bound, and one stalled all builders for 29 s.
 
