@@ -14,6 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Mailbox;
@@ -52,6 +53,7 @@ public final class Scatter<I, R> {
     private @Nullable CompletableFuture<?> abortSignal;
     private @Nullable Function<I, String> itemDescriber;
     private boolean hedgesSubstitutesEarly = true;
+    private Predicate<ApiException> isFinalRefusal = _ -> false;
 
     private @Nullable ProgressCheck progressCheck;
     private Function<String, @Nullable Long> lastDeliveryNanoTimes = _ -> null;
@@ -92,6 +94,12 @@ public final class Scatter<I, R> {
      */
     public Scatter<I, R> limitSubstitutes(BooleanSupplier budget) {
         substituteBudget = budget;
+        return this;
+    }
+
+    /** Starts no substitute for a call whose refusal matches {@code predicate}. Returns this scatter. */
+    public Scatter<I, R> endFailoverOn(Predicate<ApiException> predicate) {
+        isFinalRefusal = predicate;
         return this;
     }
 
@@ -363,7 +371,7 @@ public final class Scatter<I, R> {
                 bisectGroup(group);
             } else if (!group.isSubstituted
                     && error.getCode() == ErrorCode.OVERLOADED
-                    && !tryAdmitRefusal(group.node)) {
+                    && (isFinalRefusal.test(error) || !tryAdmitRefusal(group.node))) {
                 group.isSubstituted = true;
                 group.hasFailedSubstitute = true;
             } else if (!group.isSubstituted) {

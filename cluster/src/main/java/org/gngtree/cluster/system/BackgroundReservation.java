@@ -4,13 +4,16 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
- * Reserves a quarter of the processor time of searches for the threads below their priority, while one of those is runnable. The
+ * Reserves a fraction of the processor time of searches for some threads below their priority, while one of those is runnable. The
  * reservation is relative to searches, because messages, the kernel and other processes take an unknown part of each core.
  * Thread-safe.
  */
 final class BackgroundReservation {
     /** With a half, the transfers of a build took so much of a slow worker that a normal query load overloaded it. */
-    private static final double RESERVED_RATIO = 0.25;
+    static final double BACKGROUND_RATIO = 0.25;
+
+    /** For the threads of builds alone, because the compiler or the transfers can take all of {@link #BACKGROUND_RATIO}. */
+    static final double BUILD_RATIO = 1.0 / 3;
 
     /** The background threads are sampled after this much search time per core. */
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(40);
@@ -21,11 +24,13 @@ final class BackgroundReservation {
     private static final Duration MAX_DEBT = Duration.ofMillis(200);
 
     private final int coreCount;
+    private final double reservedRatio;
     private final Supplier<Usage> usageSampler;
     private double creditNanos;
     private long unsampledNanos;
 
-    BackgroundReservation(int coreCount, Supplier<Usage> usageSampler) {
+    BackgroundReservation(int coreCount, double reservedRatio, Supplier<Usage> usageSampler) {
+        this.reservedRatio = reservedRatio;
         this.coreCount = coreCount;
         this.usageSampler = usageSampler;
         creditNanos = (double) coreCount * MAX_CREDIT.toNanos();
@@ -44,7 +49,7 @@ final class BackgroundReservation {
         }
         Usage usage = usageSampler.get();
         creditNanos = Math.clamp(
-                creditNanos + usage.cpuNanos / RESERVED_RATIO + (usage.isRunnable ? -unsampledNanos : unsampledNanos),
+                creditNanos + usage.cpuNanos / reservedRatio + (usage.isRunnable ? -unsampledNanos : unsampledNanos),
                 (double) -coreCount * MAX_DEBT.toNanos(),
                 (double) coreCount * MAX_CREDIT.toNanos());
         unsampledNanos = 0;

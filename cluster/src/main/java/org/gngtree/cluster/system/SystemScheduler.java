@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,7 +46,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final ThreadFactory virtualThreads =
             Thread.ofVirtual().name("task-", 0).factory();
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
-    private final BackgroundReservation backgroundReservation;
+    private final List<BackgroundReservation> backgroundReservations;
     private final QueryPool queryPool;
     private final QueryPool expensiveQueryPool;
     private final QueryPool batchQueryPool;
@@ -66,7 +67,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     SystemScheduler(int coreCount) {
         this.coreCount = coreCount;
-        backgroundReservation = new BackgroundReservation(coreCount, ThreadPriority::sampleBackgroundUsage);
+        backgroundReservations = List.of(
+                new BackgroundReservation(
+                        coreCount, BackgroundReservation.BACKGROUND_RATIO, ThreadPriority::sampleBackgroundUsage),
+                new BackgroundReservation(
+                        coreCount, BackgroundReservation.BUILD_RATIO, ThreadPriority::sampleBuildUsage));
         queryPool = new QueryPool("query", new ProcessorReservation(QUERY_SHARE * coreCount, System::nanoTime), null);
         expensiveQueryPool = new QueryPool(
                 "expensive", new ProcessorReservation(EXPENSIVE_QUERY_SHARE * coreCount, System::nanoTime), null);
@@ -222,10 +227,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
                 } finally {
                     long cpuNanos = getThreadCpuNanos() - startCpuNanos;
                     reservation.chargeNanos(cpuNanos);
-                    backgroundReservation.chargeSearchNanos(cpuNanos);
+                    backgroundReservations.forEach(background -> background.chargeSearchNanos(cpuNanos));
                 }
             };
-            boolean isReserved = reservation.hasCredit() && backgroundReservation.isSatisfied();
+            boolean isReserved = reservation.hasCredit()
+                    && backgroundReservations.stream().allMatch(BackgroundReservation::isSatisfied);
             return isReserved && hasNormalPriority
                     ? CompletableFuture.supplyAsync(() -> Outcome.capture(chargedWork), reservedThreads)
                     : submitAtLowPriority(isReserved ? reservedThreads : excessThreads, chargedWork);

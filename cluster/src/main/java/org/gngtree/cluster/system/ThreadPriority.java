@@ -41,6 +41,8 @@ public final class ThreadPriority {
 
     private static final BackgroundThreads BACKGROUND_THREADS = new BackgroundThreads();
 
+    private static final BackgroundThreads BUILD_THREADS = new BackgroundThreads();
+
     private ThreadPriority() {}
 
     /** Lowers the priority of the running compiler and bulk transfer threads. Does nothing on other systems than Linux. */
@@ -65,7 +67,9 @@ public final class ThreadPriority {
      */
     static void lowerToBackground() {
         try {
-            addBackgroundThread(Path.of("/proc/thread-self").toRealPath(), BACKGROUND_NICE_VALUE);
+            Path thread = Path.of("/proc/thread-self").toRealPath();
+            BUILD_THREADS.addThread(thread);
+            addBackgroundThread(thread, BACKGROUND_NICE_VALUE);
         } catch (IOException exception) {
             LOGGER.debug("cannot identify the calling thread", exception);
         }
@@ -84,6 +88,10 @@ public final class ThreadPriority {
     /** Samples the threads of builds, of bulk transfers and of the compiler. */
     static BackgroundReservation.Usage sampleBackgroundUsage() {
         return BACKGROUND_THREADS.sampleUsage();
+    }
+
+    static BackgroundReservation.Usage sampleBuildUsage() {
+        return BUILD_THREADS.sampleUsage();
     }
 
     private static void addBackgroundThread(Path threadDirectory, int niceValue) {

@@ -10,7 +10,8 @@ class BackgroundReservationTest {
 
     private long backgroundNanos;
     private boolean isBackgroundRunnable = true;
-    private final BackgroundReservation reservation = new BackgroundReservation(1, this::sampleUsage);
+    private final BackgroundReservation reservation =
+            new BackgroundReservation(1, BackgroundReservation.BACKGROUND_RATIO, this::sampleUsage);
 
     @Test
     void runnableBackgroundGetsAQuarterOfTheSearchTime() {

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class SearchRelay {
     private static final QueryPlan DIRECT_PLAN = new QueryPlan(QueryPlan.FanOut.DIRECT, null);
 
+    private static final String WORKER_REFUSAL_PREFIX = "the replicas behind a relay refused the search: ";
+
     private final NodeContext node;
     private final SearchRoutes routes;
     private final ConnectionWarmer connectionWarmer;
@@ -49,6 +51,11 @@ final class SearchRelay {
                         SearchMethods.RELAY, request -> node.tasks().forkUrgentTask(() -> relayRequest(request)));
         node.rpc().registerAsyncHandler(SearchMethods.CHECK_RELAY, runningRequests::checkProgress);
         node.rpc().registerAsyncHandler(SearchMethods.CANCEL_RELAY, runningRequests::cancelRequest);
+    }
+
+    /** Returns whether another relay would only repeat the calls of a whole group, and be refused by the same workers. */
+    static boolean isRefusalOfWorkers(ApiException error) {
+        return String.valueOf(error.getMessage()).startsWith(WORKER_REFUSAL_PREFIX);
     }
 
     private SearchReply relayRequest(SearchRequest request) {
@@ -87,6 +94,14 @@ final class SearchRelay {
                         DIRECT_PLAN,
                         index -> merged.get(index).getHits(),
                         part -> merged.get(part.queryIndex()).addResult(part.result()));
+            } catch (ApiException error) {
+                // This relay's own lack of memory fails the deadline.
+                boolean isFromWorkers = error.getCode() == ErrorCode.OVERLOADED
+                        && dispatcher.hasRefusedShards()
+                        && !deadline.getExpiry().isDone();
+                throw isFromWorkers
+                        ? new ApiException(ErrorCode.OVERLOADED, WORKER_REFUSAL_PREFIX + error.getMessage())
+                        : error;
             } finally {
                 removeCall.run();
             }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -37,6 +38,7 @@ import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.SearchResult;
@@ -66,6 +68,9 @@ final class ShardQueryDispatcher {
 
     /** Completes when the request is cancelled, or a step of a large batch is refused. The workers then drop its other calls. */
     private final CompletableFuture<Boolean> abandonment = new CompletableFuture<>();
+
+    /** The shards whose search a worker has refused. Replies set them on other threads. */
+    private final Set<Integer> refusedShards = ConcurrentHashMap.newKeySet();
 
     private int minBatchQueryCount;
     private boolean isLargeBatch;
@@ -158,7 +163,8 @@ final class ShardQueryDispatcher {
                             index -> relayTargets.addAll(Objects.requireNonNull(targetsByGroup.get(index))));
                     return relayTargets;
                 });
-        scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_RELAY, routes.getRelayLatencies()));
+        scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_RELAY, routes.getRelayLatencies()))
+                .endFailoverOn(SearchRelay::isRefusalOfWorkers);
         runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), reply -> reply.parts.forEach(sink));
     }
 
@@ -191,6 +197,11 @@ final class ShardQueryDispatcher {
     /** Returns whether the slow calls, if any, have been confirmed as progressing. Any thread may call this. */
     boolean isProgressing() {
         return !node.tasks().hasElapsed(progressNanoTime, checkInterval);
+    }
+
+    /** Returns whether a call of the last step was refused. */
+    boolean hasRefusedShards() {
+        return !refusedShards.isEmpty();
     }
 
     /** Returns the rounds of calls so far. */
@@ -287,6 +298,7 @@ final class ShardQueryDispatcher {
         long startNanos = deadline.getElapsedNanos();
         callCount = 0;
         maxWorkerNanos = 0;
+        refusedShards.clear();
         deadline.checkNotExpired();
         try {
             scatter.abortOn(deadline.getExpiry()).streamReplies(items, reply -> {
@@ -372,8 +384,14 @@ final class ShardQueryDispatcher {
                         timeoutNanos,
                         filter,
                         Math.max(minBatchQueryCount, shardQueries.size()),
+                        targets.stream().allMatch(target -> refusedShards.contains(target.shard)),
                         sentQueries))
-                .whenComplete((_, _) -> memory.removeBytes(requestBytes))
+                .whenComplete((_, error) -> {
+                    memory.removeBytes(requestBytes);
+                    if (error != null && Tasks.toApiException(error).getCode() == ErrorCode.OVERLOADED) {
+                        targets.forEach(target -> refusedShards.add(target.shard));
+                    }
+                })
                 .thenApply(reply -> {
                     deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));
                     List<Part> parts = new ArrayList<>();
