@@ -135,7 +135,7 @@ Codes off the heap. [direct-io.md](direct-io.md) later replaced the shrinking he
 | Cell files and row files of the shards that it answers for; under the plan `none`, the chunks whose first healthy replica it is | into the page cache, up to 60% of the memory outside the heap, but at least half of the heap size; cell files first: during the build as far as both versions fit, otherwise after the switch |
 
 A worker answers for the shards of a latest version whose first healthy replica it is, as the leader reports it. Their indexes are evicted last, so hedged
-calls do not displace them. Builds and large requests can reclaim the cache down to 19% of the heap. The next version's indexes are evicted first, and the serving ones are paged out only once all pools together exceed 13/16 of the heap.
+calls do not displace them. Builds and large requests can reclaim the cache down to 19% of the heap. The next version's indexes are evicted first, and those that queries use are paged out only once all pools together exceed 13/16 of the heap.
 
 A query is answered with a cache of any size. A local index follows the same rules, with half of the heap as its cache.
 
