@@ -14,8 +14,8 @@ public final class ProcessorLoad {
     /** The cores are saturated if this process leaves less than this share of them unused, or the machine has less idle time. */
     private static final double MAX_SATURATED_IDLE_SHARE = 0.1;
 
-    /** A process that gets less of a machine without idle time is starved by others. */
-    private static final double MIN_SATURATED_SHARE = 0.25;
+    /** A process that gets less waits for a device or is starved by others. The kernel and a tunnel can take most of a core during a shuffle. */
+    private static final double MIN_WORKING_SHARE = 0.25;
 
     private static final Duration MIN_SAMPLE_INTERVAL = Duration.ofMillis(500);
 
@@ -40,10 +40,15 @@ public final class ProcessorLoad {
         return usedShare > BUSY_SHARE;
     }
 
+    /** Returns whether this process did enough work between the last two samples to delay its other threads at times. */
+    public synchronized boolean isWorking() {
+        updateSample();
+        return usedShare > MIN_WORKING_SHARE;
+    }
+
     /** Returns whether the cores limited this process between the last two samples, in which case its disk and link did not. */
     public synchronized boolean isSaturated() {
-        updateSample();
-        return usedShare > MIN_SATURATED_SHARE && Math.min(1 - usedShare, idleShare) < MAX_SATURATED_IDLE_SHARE;
+        return isWorking() && Math.min(1 - usedShare, idleShare) < MAX_SATURATED_IDLE_SHARE;
     }
 
     private void updateSample() {

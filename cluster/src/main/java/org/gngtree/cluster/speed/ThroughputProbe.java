@@ -32,7 +32,7 @@ public final class ThroughputProbe {
     private static final RpcMethod<Boolean, Usage> GET_USAGE = RpcMethod.define(
             "probe.get-usage", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(1), Boolean.class, Usage.class);
 
-    /** Multiplies the limits of a target with a busy processor, whose probe waits for the core. */
+    /** Multiplies the limits of a working target, whose probe waits for the core and behind its transfers. It must exceed them twice. */
     private static final int BUSY_FACTOR = 3;
 
     /** A tunnel can delay the first packet after this long by seconds, which says nothing about the peer. */
@@ -62,11 +62,11 @@ public final class ThroughputProbe {
     /** {@code diskRoundTrip} writes its argument to the disk and reads it again, without the page cache. */
     public void registerHandlers(Rpc rpc, ProcessorLoad load, Consumer<ByteBuffer> diskRoundTrip) {
         TrafficMeter meter = rpc.getTrafficMeter();
-        rpc.registerHandler(COMPARE, this::isTargetSlow);
+        rpc.registerHandler(COMPARE, request -> isTargetSlow(request, /* isRepetition= */ false));
         rpc.registerAsyncHandler(
                 GET_USAGE,
-                _ -> CompletableFuture.completedFuture(
-                        new Usage(meter.getSentBytes() + meter.getReceivedBytes(), load.isBusy(), load.isSaturated())));
+                _ -> CompletableFuture.completedFuture(new Usage(
+                        meter.getSentBytes() + meter.getReceivedBytes(), load.isWorking(), load.isSaturated())));
         rpc.registerHandler(TRANSFER, payload -> {
             long startNanoTime = scheduler.getNanoTime();
             diskRoundTrip.accept(payload);
@@ -75,7 +75,7 @@ public final class ThroughputProbe {
         });
     }
 
-    private boolean isTargetSlow(Request request) {
+    private boolean isTargetSlow(Request request, boolean isRepetition) {
         Thresholds thresholds = request.wasSlow ? RECOVERY : DETECTION;
         tasks.awaitDone(
                 CompletableFuture.allOf(startContact(request.target), startContact(request.reference)),
@@ -102,11 +102,12 @@ public final class ThroughputProbe {
             return false;
         }
         return request.wasSlow
-                || !usage.isBusy
-                || exceedsLimits(
-                        transfer,
-                        timeout.multipliedBy(BUSY_FACTOR).minus(tasks.getElapsed(startNanoTime)),
-                        BUSY_FACTOR * maxDiskNanos);
+                || !usage.isWorking
+                || (exceedsLimits(
+                                transfer,
+                                timeout.multipliedBy(BUSY_FACTOR).minus(tasks.getElapsed(startNanoTime)),
+                                BUSY_FACTOR * maxDiskNanos)
+                        && (isRepetition || isTargetSlow(request, /* isRepetition= */ true)));
     }
 
     /** Returns a future that is done once {@code worker} has recently replied, or two calls have failed. */
@@ -131,7 +132,7 @@ public final class ThroughputProbe {
         Usage end = start.equals(Usage.NONE)
                 ? start
                 : endUsage.exceptionally(_ -> start).getNow(start);
-        return new Usage(end.byteCount - start.byteCount, end.isBusy, end.isSaturated);
+        return new Usage(end.byteCount - start.byteCount, end.isWorking, end.isSaturated);
     }
 
     private ByteBuffer createPayload() {
@@ -142,7 +143,7 @@ public final class ThroughputProbe {
     private record Thresholds(int factor, Duration minDuration, Duration minDiskDuration) {}
 
     /** The bytes that a worker has sent and received, and its {@link ProcessorLoad}. */
-    private record Usage(long byteCount, boolean isBusy, boolean isSaturated) {
+    private record Usage(long byteCount, boolean isWorking, boolean isSaturated) {
         static final Usage NONE = new Usage(0, false, false);
     }
 

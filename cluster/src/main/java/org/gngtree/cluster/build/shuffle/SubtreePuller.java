@@ -3,14 +3,10 @@ package org.gngtree.cluster.build.shuffle;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.source.RowSources;
-import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.catalog.BuildSources;
@@ -42,36 +38,30 @@ final class SubtreePuller {
     }
 
     /**
-     * Adds each row that {@code request} names to {@code collector} once. If a row file that it needs is replaced, it keeps the rows so far, and
-     * continues with its replacements.
+     * Adds each row that {@code request} names to {@code collector} once. It first takes all that the sources of its generation deliver, and then the
+     * replacements of the rest. Most shards have all their rows of a lost worker already, and need not wait for the scan.
      */
     void pullRows(Workspace workspace, SubtreeRequest request, ShardRows collector) {
         RowSources sources = workspace.getRowSources();
         SubtreeRequest pull = request;
-        Catalog catalog = node.getCatalog();
-        if (sources.hasLostRowFile(catalog, pull.job().sourceGeneration(), pull.partitions())) {
-            pull = advanceGeneration(workspace, catalog, pull, pull.partitions());
-        }
         for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
             try (SubtreeSink sink = new SubtreeSink(node.scheduler(), pull.partitions(), collector)) {
                 if (!isFirstAttempt) {
                     sink.expectRepeatedRows();
                 }
+                int generation = pull.job().sourceGeneration();
                 try {
-                    pullSortedFirst(workspace, pull, request.job().sourceGeneration(), sink);
-                    return;
+                    if (pullFromOwners(workspace, pull, sink)) {
+                        return;
+                    }
                 } catch (ApiException error) {
-                    int generation = pull.job().sourceGeneration();
-                    if (generation == BuildSources.NO_GENERATION) {
+                    if (generation == BuildSources.NO_GENERATION
+                            || sources.findGeneration(node.catalogClient().readLatest()) == generation) {
                         throw error;
                     }
-                    catalog = node.catalogClient().readLatest();
-                    if (sources.findGeneration(catalog) == generation) {
-                        throw error;
-                    }
-                    pull = advanceGeneration(
-                            workspace, catalog, pull, sink.listUnfinishedPartitions(pull.partitions()));
                 }
+                pull = advanceGeneration(
+                        workspace, node.getCatalog(), pull, sink.listUnfinishedPartitions(pull.partitions()));
             }
         }
     }
@@ -85,28 +75,9 @@ final class SubtreePuller {
         return new SubtreeRequest(job, pull.levelCount(), partitions, pull.treeNodeIds(), null);
     }
 
-    /**
-     * Pulls the replacements whose scan may still run last. In one call with row files, they could not be hedged, and would make their
-     * holder seem late. The pass has sorted those of {@code passGeneration}.
-     */
-    private void pullSortedFirst(Workspace workspace, SubtreeRequest request, int passGeneration, SubtreeSink sink) {
-        if (request.job().sourceGeneration() == passGeneration) {
-            pullFromOwners(workspace, request, request.partitions(), sink);
-            return;
-        }
-        SourcePlan plan = workspace.getSources(request.job());
-        Set<Integer> scanned = getSortingSources(workspace).scannedGenerations;
-        Map<Boolean, List<Integer>> partitionsBySorted = request.partitions().stream()
-                .collect(Collectors.partitioningBy(index -> plan.getLossGeneration(index) <= passGeneration
-                        || scanned.contains(plan.getLossGeneration(index))));
-        List<Integer> unsorted = partitionsBySorted.getOrDefault(false, List.of());
-        pullFromOwners(workspace, request, partitionsBySorted.getOrDefault(true, List.of()), sink);
-        pullFromOwners(workspace, request, unsorted, sink);
-        unsorted.forEach(index -> scanned.add(plan.getLossGeneration(index)));
-    }
-
-    private void pullFromOwners(Workspace workspace, SubtreeRequest request, List<Integer> indexes, SubtreeSink sink) {
-        workspace
+    /** Returns false if it has abandoned a call, whose row files are replaced. */
+    private boolean pullFromOwners(Workspace workspace, SubtreeRequest request, SubtreeSink sink) {
+        return workspace
                 .getOwners()
                 .createScatter(
                         request.job(),
@@ -118,7 +89,9 @@ final class SubtreePuller {
                         })
                 .limitConcurrency(computeCallLimit(workspace))
                 .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
-                .streamReplies(indexes, _ -> {});
+                .collectReplies(request.partitions())
+                .stream()
+                .allMatch(Optional::isPresent);
     }
 
     /** Hedging a pull makes the other replicas sort whole partitions, which delays every other pull from them for a part of a scan. */
@@ -203,12 +176,8 @@ final class SubtreePuller {
         return workspace.getStageState(SortingSources.class, SortingSources::new);
     }
 
-    /** What the pulls of this worker have seen of the sorts of their sources. */
+    /** When a call last found its source sorting for the first time. */
     private static final class SortingSources implements Workspace.StageState {
-        /** When a call last found its source sorting for the first time. */
         private volatile @Nullable Long lastNanoTime;
-
-        /** The generations whose replacements a pull has received. */
-        private final Set<Integer> scannedGenerations = ConcurrentHashMap.newKeySet();
     }
 }

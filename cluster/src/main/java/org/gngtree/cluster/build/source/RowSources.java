@@ -93,7 +93,7 @@ public final class RowSources {
     }
 
     /** Returns whether {@code catalog} marks the row file of one of the partitions {@code indexes} of {@code generation} as lost. */
-    public boolean hasLostRowFile(Catalog catalog, int generation, List<Integer> indexes) {
+    boolean hasLostRowFile(Catalog catalog, int generation, List<Integer> indexes) {
         if (generation == BuildSources.NO_GENERATION || findGeneration(catalog) == generation) {
             return false;
         }
@@ -111,14 +111,9 @@ public final class RowSources {
         }
     }
 
-    /** Throws if the build has ended, or has lost the row file of one of the partitions {@code indexes} of {@code generation}. */
-    void checkRowFiles(int generation, List<Integer> indexes) {
-        Catalog catalog = node.getCatalog();
-        if (!catalog.isOwnerActive(input.buildId())) {
+    void checkActive() {
+        if (!node.getCatalog().isOwnerActive(input.buildId())) {
             throw new ApiException(ErrorCode.CONFLICT, "build " + input.buildId() + " has ended");
-        }
-        if (hasLostRowFile(catalog, generation, indexes)) {
-            throw createReplacementError();
         }
     }
 
@@ -128,7 +123,8 @@ public final class RowSources {
                 || getPlan(findGeneration(node.getCatalog())).isReplacedHolder(node.getName());
     }
 
-    private ApiException createReplacementError() {
+    /** Returns the error that ends the work of an earlier generation. */
+    public ApiException createReplacementError() {
         return new ApiException(
                 ErrorCode.UNAVAILABLE, "build " + input.buildId() + " replaces lost row files by the input chunks");
     }

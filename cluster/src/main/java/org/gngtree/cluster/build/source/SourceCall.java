@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.source;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
@@ -35,7 +36,6 @@ public final class SourceCall {
     private final long rowFileSliceCount;
     private final long startNanoTime;
     private final Supplier<@Nullable Long> lastDeliveryNanoTime;
-    private final CompletableFuture<?> abortSignal;
     private @Nullable ApiException lastError;
     private long failureNanoTime;
     private int timeoutCount;
@@ -44,50 +44,50 @@ public final class SourceCall {
      * Creates a call for one use.
      *
      * @param lastDeliveryNanoTime returns when a part of the result last arrived, if any has
-     * @param abortSignal is failed once one of the row files is replaced, and ends all calls that share it
      */
     public SourceCall(
             RowSources sources,
             int generation,
             String worker,
             List<Integer> indexes,
-            Supplier<@Nullable Long> lastDeliveryNanoTime,
-            CompletableFuture<?> abortSignal) {
+            Supplier<@Nullable Long> lastDeliveryNanoTime) {
         this.node = sources.getNode();
         this.sources = sources;
         this.generation = generation;
         this.worker = worker;
         this.indexes = indexes;
         this.lastDeliveryNanoTime = lastDeliveryNanoTime;
-        this.abortSignal = abortSignal;
         rowFileSliceCount = indexes.stream()
                 .filter(sources.getPlan(generation)::isClustered)
                 .count();
         startNanoTime = node.scheduler().getNanoTime();
     }
 
-    /** Returns the result of the first successful run of the idempotent {@code attempt}. */
-    public <R> R runAttempts(Supplier<R> attempt) {
+    /**
+     * Returns the result of the first successful run of the idempotent {@code attempt}, or empty if it has failed or is late, and one of its
+     * row files is replaced. It tries even then, because the caller may have the reply already, and a live holder answers sooner than a scan.
+     */
+    public <R> Optional<R> runAttempts(Supplier<R> attempt) {
         while (true) {
             long attemptNanoTime = node.scheduler().getNanoTime();
-            CompletableFuture<R> result = rowFileSliceCount == 0 && lastError == null ? null : awaitAttempt(attempt);
+            CompletableFuture<R> result = rowFileSliceCount == 0 && lastError == null
+                    ? null
+                    : node.tasks().forkTask(attempt);
+            while (result != null && !node.tasks().awaitDone(result, POLL_INTERVAL)) {
+                if (!checkWorker()) {
+                    return Optional.empty();
+                }
+            }
             try {
-                return result == null ? attempt.get() : Tasks.joinUnwrapped(result);
+                return Optional.of(result == null ? attempt.get() : Tasks.joinUnwrapped(result));
             } catch (RuntimeException cause) {
                 recordFailure(Tasks.toApiException(cause), attemptNanoTime);
             }
-            checkWorker();
+            if (!checkWorker()) {
+                return Optional.empty();
+            }
             node.tasks().sleep(POLL_INTERVAL);
-            checkWorker();
         }
-    }
-
-    private <R> CompletableFuture<R> awaitAttempt(Supplier<R> attempt) {
-        CompletableFuture<R> result = node.tasks().forkTask(attempt);
-        while (!node.tasks().awaitDone(result, POLL_INTERVAL)) {
-            checkWorker();
-        }
-        return result;
     }
 
     /** Throws {@code error} unless the call should be retried. */
@@ -108,23 +108,16 @@ public final class SourceCall {
         }
     }
 
-    /** Throws if the result is no longer worth waiting for. */
-    private void checkWorker() {
+    /** Reports a late call for row files, and returns false if they are replaced. Throws if the build has ended, or a replica should take over. */
+    private boolean checkWorker() {
         boolean isDown = node.catalogClient().hasHeartbeatTimedOut(worker);
         if (rowFileSliceCount == 0) {
             if (isDown && lastError != null) {
                 throw lastError;
             }
-            return;
+            return true;
         }
-        try {
-            sources.checkRowFiles(generation, indexes);
-        } catch (ApiException error) {
-            abortSignal.completeExceptionally(error);
-        }
-        if (abortSignal.isDone()) {
-            Tasks.joinUnwrapped(abortSignal);
-        }
+        sources.checkActive();
         Long deliveryNanoTime = lastDeliveryNanoTime.get();
         long nanoTime = node.scheduler().getNanoTime();
         long ageNanos = nanoTime - startNanoTime;
@@ -136,9 +129,13 @@ public final class SourceCall {
                 || isDown
                 || delayNanos > MIN_REPORTED_DELAY.toNanos()
                 || node.catalogClient().isSlow(worker)) {
+            if (sources.hasLostRowFile(node.getCatalog(), generation, indexes)) {
+                return false;
+            }
             sources.getReporter()
                     .reportWait(
                             new HolderReport.Wait(worker, sources.isLocalNodeAtFault() ? 0 : delayNanos, hasFailed));
         }
+        return true;
     }
 }

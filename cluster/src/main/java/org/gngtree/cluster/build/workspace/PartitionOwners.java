@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -74,18 +74,17 @@ public final class PartitionOwners {
     }
 
     /**
-     * Returns a scatter of {@code call} over the partitions of {@code job}, with the retries of a {@link SourceCall}. It throws once the leader
-     * has replaced a row file for which it waits.
+     * Returns a scatter of {@code call} over the partitions of {@code job}, with the retries of a {@link SourceCall}. The reply is empty for a call
+     * that was abandoned for the replacement of a row file.
      *
      * @param lastDeliveryNanoTimes see {@link Scatter#trackDeliveriesWith}
      */
-    public <R> Scatter<Integer, R> createScatter(
+    public <R> Scatter<Integer, Optional<R>> createScatter(
             BuildJob job,
             HedgePolicy hedgePolicy,
             Function<String, @Nullable Long> lastDeliveryNanoTimes,
             BiFunction<String, List<Integer>, R> call) {
-        CompletableFuture<Void> replacement = new CompletableFuture<>();
-        return new Scatter<Integer, R>(
+        return new Scatter<Integer, Optional<R>>(
                         node.scheduler(),
                         hedgePolicy,
                         loadReplicaOrder(job),
@@ -94,11 +93,9 @@ public final class PartitionOwners {
                                         job.sourceGeneration(),
                                         worker,
                                         indexes,
-                                        () -> lastDeliveryNanoTimes.apply(worker),
-                                        replacement)
+                                        () -> lastDeliveryNanoTimes.apply(worker))
                                 .runAttempts(() -> call.apply(worker, indexes)))
                 .trackDeliveriesWith(lastDeliveryNanoTimes)
-                .abortOn(replacement)
                 .monitorStragglersWith(node.catalogClient().getSpeeds());
     }
 

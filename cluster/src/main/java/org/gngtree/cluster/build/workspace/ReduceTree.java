@@ -99,7 +99,10 @@ public final class ReduceTree<A, R> {
             workspace
                     .getOwners()
                     .createScatter(receivedJob, policy, _ -> null, call)
-                    .streamReplies(partitions, total::addReply);
+                    .streamReplies(
+                            partitions,
+                            reply -> total.addReply(
+                                    reply.orElseThrow(workspace.getRowSources()::createReplacementError)));
         } else {
             Scatter<List<String>, byte[]> scatter = new Scatter<>(
                     node.scheduler(),
