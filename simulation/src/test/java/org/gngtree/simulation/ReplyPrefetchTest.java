@@ -10,6 +10,8 @@ import java.util.TreeMap;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.ClusterShape;
@@ -40,6 +42,7 @@ class ReplyPrefetchTest implements ClusterListener {
             new ClusterShape(1, WORKER_COUNT, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), SETTINGS));
     private final Map<String, Integer> callCountsBySource = new TreeMap<>();
     private int prefetchReplyCount;
+    private int shardReplyCount;
 
     @BeforeEach
     void addListener() {
@@ -52,6 +55,8 @@ class ReplyPrefetchTest implements ClusterListener {
             callCountsBySource.merge(target.getName(), 1, Integer::sum);
         } else if (method.equals(PREFETCH_METHOD)) {
             prefetchReplyCount++;
+        } else if (reply && method.equals("build.shard")) {
+            shardReplyCount++;
         }
     }
 
@@ -78,17 +83,40 @@ class ReplyPrefetchTest implements ClusterListener {
             while (prefetchReplyCount < WORKER_COUNT) {
                 scripted.client.sleep(Duration.ofMillis(1));
             }
-            String busiestSource = Collections.max(callCountsBySource.entrySet(), Map.Entry.comparingByValue())
-                    .getKey();
             assertThat(scripted.cluster
                             .getCommittedCatalog()
                             .requireBuild(buildId)
                             .version())
                     .isNull();
 
-            scripted.cluster.getNode(busiestSource).getMachine().killProcess();
+            scripted.cluster.getNode(findBusiestSource()).getMachine().killProcess();
 
             assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        });
+    }
+
+    @Test
+    void shardsWithPrefetchedRowsOfALostHolderNeedNoReplacement() {
+        scripted.runScenario(() -> {
+            long buildId = submitRebuild(3000);
+            while (shardReplyCount < 3 * WORKER_COUNT) {
+                scripted.client.sleep(Duration.ofMillis(1));
+            }
+            // Many shards have some of the new rows, and call their worker for its row files too.
+            Catalog catalog = scripted.cluster.getCommittedCatalog();
+            Blob newChunk =
+                    catalog.requireBlob(catalog.getInput(buildId).getLast().blobName());
+            scripted.cluster
+                    .getNode(newChunk.replicas().getFirst())
+                    .getMachine()
+                    .killProcess();
+            scripted.cluster.getNetwork().delayCalls(_ -> true, "leader.report-holders", Duration.ofSeconds(8));
+
+            scripted.client.sleep(Duration.ofSeconds(7));
+
+            int earlyCount = shardReplyCount;
+            assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+            assertThat(earlyCount).isGreaterThan(shardReplyCount * 5 / 6);
         });
     }
 
@@ -104,12 +132,22 @@ class ReplyPrefetchTest implements ClusterListener {
         });
     }
 
+    private String findBusiestSource() {
+        return Collections.max(callCountsBySource.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
+    }
+
     private long submitRebuild() {
+        return submitRebuild(500);
+    }
+
+    private long submitRebuild(int newRowCount) {
         BuildRequest request = new BuildRequest(1L, null, 32);
         scripted.importer.uploadDistinctRows(20_000);
         scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset, request));
-        scripted.importer.uploadDistinctRows(500);
+        scripted.importer.uploadDistinctRows(newRowCount);
         callCountsBySource.clear();
+        shardReplyCount = 0;
         return scripted.builds.submitBuild(scripted.dataset, request);
     }
 }

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
@@ -18,6 +20,7 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each fault of a night happens when the row files of the previous one are replaced. The scenario checks the digest. */
@@ -58,6 +61,32 @@ class SuccessiveLossesTest {
                         && (blocksRequests ? target : source).equals("worker-3"));
         requireNight(
                 ShardLayout.SaveShardLayout.class, List.of(getMachine(0)::killProcess, cutOff), /* maxSeconds= */ 60);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "10, true"})
+    void holderThatDeliversRowsIsReplacedOnlyForALongBacklog(int slowdown, boolean isReplaced) {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            Set<String> holders = new TreeSet<>();
+            cluster.addListener(new ClusterListener() {
+                @Override
+                public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+                    if (committed && command instanceof ShardLayout.SaveShardLayout) {
+                        cluster.getNodes().forEach(node -> node.getMachine().setBackgroundSlowdown(60));
+                        getMachine(3).setBackgroundSlowdown(60 * slowdown);
+                    } else if (committed && command instanceof BuildSources.ReplaceRowFiles replacement) {
+                        replacement
+                                .shardIndexes()
+                                .forEach(index -> holders.add(
+                                        scenario.getIndexBlob(index).replicas().getFirst()));
+                    }
+                }
+            });
+
+            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+
+            assertThat(holders).isEqualTo(isReplaced ? Set.of("worker-3") : Set.of());
+        });
     }
 
     private Machine getMachine(int workerIndex) {

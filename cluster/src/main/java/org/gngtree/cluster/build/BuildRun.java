@@ -188,6 +188,7 @@ final class BuildRun implements AutoCloseable {
         dispatcher.runSpecs(specs, () -> {
             checkActive();
             pass.monitorLosses();
+            pass.monitorBacklogs(dispatcher::listBackloggedHolders);
             shards.replaceTimedOutReplicas();
         });
         shards.awaitRestorations();

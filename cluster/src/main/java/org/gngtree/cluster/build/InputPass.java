@@ -1,7 +1,9 @@
 package org.gngtree.cluster.build;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.shuffle.RowAssignment;
@@ -54,6 +56,11 @@ final class InputPass implements AutoCloseable {
             services.shuffle.startScans(
                     job.withSources(generation, leadership.getCatalog().revision()), levelCount);
         }
+    }
+
+    /** See {@link SourcePlanner#monitorBacklogs}. */
+    void monitorBacklogs(Function<Duration, List<String>> holdersByMinDelay) {
+        planner.monitorBacklogs(holdersByMinDelay);
     }
 
     /** Returns whether pulls read row files from {@code worker}, as of the pass or the last {@link #monitorLosses}. */

@@ -15,6 +15,10 @@ final class HolderLoad {
     boolean isLate;
 
     boolean isEarly;
+
+    /** By how much the holder would end after the median one despite exports, in multiples of the elapsed time. It is 0 until that can be told. */
+    double backlog;
+
     int exportCount;
     int queuedCount;
     private double remainingWeight;

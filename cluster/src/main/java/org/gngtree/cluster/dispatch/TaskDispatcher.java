@@ -58,6 +58,12 @@ public final class TaskDispatcher<R> {
 
     private static final int MIN_DUPLICATED_TASK_LIMIT = 4;
 
+    /** A backlog below this fraction of the elapsed time is within the error of the prediction. */
+    private static final double MIN_BACKLOG = 0.5;
+
+    /** Beyond the first, at most one in this many workers counts as backlogged. More have a common cause. */
+    private static final int WORKERS_PER_BACKLOGGED_HOLDER = 20;
+
     private final Scheduler scheduler;
     private final Supplier<SequencedMap<String, Integer>> slotCountSupplier;
     private final Predicate<String> isLowOnSpace;
@@ -77,6 +83,7 @@ public final class TaskDispatcher<R> {
     private double meanTaskWeight;
     private long totalStartedWeight;
     private int unfinishedCount;
+    private long runNanoTime;
     private Predicate<String> isSource = _ -> false;
     private BooleanSupplier isSpeculationPostponed = () -> false;
 
@@ -152,6 +159,18 @@ public final class TaskDispatcher<R> {
         isSource = filter;
     }
 
+    /** Returns the {@link #protectSources sources} that are predicted to delay the end by over {@code minDelay}. Call it from {@code checkActive}. */
+    public List<String> listBackloggedHolders(Duration minDelay) {
+        double minBacklog =
+                Math.max(MIN_BACKLOG, (double) minDelay.toNanos() / (scheduler.getNanoTime() - runNanoTime));
+        return queues.getWorkers().stream()
+                .filter(worker -> worker.load.isSource && worker.load.backlog > minBacklog)
+                .sorted(Comparator.comparingDouble(worker -> -worker.load.backlog))
+                .limit(Math.max(1, queues.getWorkers().size() / WORKERS_PER_BACKLOGGED_HOLDER))
+                .map(worker -> worker.name)
+                .toList();
+    }
+
     /** Runs tasks of equal weight on any worker. */
     public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
         runSpecs(
@@ -173,6 +192,7 @@ public final class TaskDispatcher<R> {
         queues.addTasks(specs.stream().map(Task::new).toList(), maxWeightRatio);
         meanTaskWeight = specs.stream().mapToLong(TaskSpec::weight).average().orElseThrow();
         unfinishedCount = specs.size();
+        runNanoTime = scheduler.getNanoTime();
         fillAllSlots();
         mailbox.runUntil(() -> unfinishedCount == 0, TICK_INTERVAL, () -> {
             checkActive.run();

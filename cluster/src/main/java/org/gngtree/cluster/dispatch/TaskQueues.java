@@ -29,6 +29,12 @@ final class TaskQueues {
 
     private static final int PRIOR_TASK_COUNT = 2;
 
+    /** Exports shorten the rest of a late holder to about this fraction. */
+    private static final double RELIEVED_FRACTION = 0.6;
+
+    /** A backlog counts once the median holder is half done. Before, a stall of seconds looks like a slow worker. */
+    private static final double MAX_BACKLOG_MEDIAN_END = 2;
+
     private final boolean allowsStealing;
     private final Map<String, WorkerState> workers = new TreeMap<>();
     private final Deque<Task> orphanedTasks = new ArrayDeque<>();
@@ -78,6 +84,9 @@ final class TaskQueues {
         for (WorkerState worker : workers.values()) {
             double end = predictor.applyAsDouble(worker.load);
             worker.load.isLate = worker.load.isSource && end > LATE_END_RATIO * medianEnd;
+            worker.load.backlog = worker.load.isLate && medianEnd <= MAX_BACKLOG_MEDIAN_END
+                    ? RELIEVED_FRACTION * (end - 1) - (medianEnd - 1)
+                    : 0;
             worker.load.isEarly = end <= medianEnd;
         }
         lateHolders = sources.stream().filter(worker -> worker.load.isLate).toList();

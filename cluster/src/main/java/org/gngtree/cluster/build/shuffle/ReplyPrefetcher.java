@@ -2,7 +2,6 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +18,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 
 /**
  * Fetches the small replies of a source for all announced shards of this builder in one call. In a rebuild, most sources have only a few rows
- * of each shard. A stored reply serves only the identical request, so for a pull it equals a reply that the network has delayed. See
+ * of each shard. For a pull, a stored reply equals a reply that the network has delayed. See
  * journal/build-barriers.md. Thread-safe.
  */
 final class ReplyPrefetcher implements Workspace.StageState {
@@ -70,6 +69,11 @@ final class ReplyPrefetcher implements Workspace.StageState {
         }
         Source source =
                 new Source(worker, request.job().sourceGeneration(), request.levelCount(), request.partitions());
+        Optional<byte[]> covering =
+                node.peers().isAvoided(worker) ? findCoveringMessage(source, request.treeNodeIds()) : Optional.empty();
+        if (covering.isPresent()) {
+            return covering.map(Codec.BULK.decoder());
+        }
         CompletableFuture<Boolean> callEnd = new CompletableFuture<>();
         List<Shard> claimed = claimShards(source, request.treeNodeIds(), callEnd);
         if (!claimed.isEmpty()) {
@@ -131,6 +135,18 @@ final class ReplyPrefetcher implements Workspace.StageState {
         }
     }
 
+    /**
+     * Returns a stored reply for at least the partitions of {@code source}. Those of an avoided worker's chunks are requested from other
+     * replicas, and the pull drops the rows that arrive twice.
+     */
+    private synchronized Optional<byte[]> findCoveringMessage(Source source, int[] treeNodeIds) {
+        return findShard(treeNodeIds).stream()
+                .flatMap(shard -> shard.entries.entrySet().stream())
+                .filter(entry -> entry.getKey().covers(source) && entry.getValue().message.length > 0)
+                .map(entry -> entry.getValue().message)
+                .findFirst();
+    }
+
     private synchronized Optional<Entry> findEntry(Source source, int[] treeNodeIds) {
         return findShard(treeNodeIds).map(shard -> shard.entries.get(source));
     }
@@ -147,14 +163,21 @@ final class ReplyPrefetcher implements Workspace.StageState {
     }
 
     /** All that determines a reply, apart from the subtrees. */
-    private record Source(String worker, int generation, int levelCount, List<Integer> partitions) {}
+    private record Source(String worker, int generation, int levelCount, List<Integer> partitions) {
+        boolean covers(Source other) {
+            return worker.equals(other.worker)
+                    && generation == other.generation
+                    && levelCount == other.levelCount
+                    && Set.copyOf(partitions).containsAll(other.partitions);
+        }
+    }
 
     /** {@code message} is empty until {@code callEnd} completes, and stays so if the reply is large. */
     private record Entry(CompletableFuture<Boolean> callEnd, byte[] message) {}
 
     private static final class Shard {
         private final int[] treeNodeIds;
-        private final Map<Source, Entry> entries = new HashMap<>();
+        private final Map<Source, Entry> entries = new LinkedHashMap<>();
         private long reservedBytes;
 
         Shard(int[] treeNodeIds) {

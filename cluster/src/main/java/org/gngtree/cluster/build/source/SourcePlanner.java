@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.membership.Leadership;
@@ -39,6 +40,7 @@ public final class SourcePlanner {
     /** The holders of the reports since the last decision that are down, or to which a call has failed. */
     private final Set<String> suspectedHolders = ConcurrentHashMap.newKeySet();
 
+    private volatile List<String> backloggedHolders = List.of();
     private CompletableFuture<Boolean> decision = CompletableFuture.completedFuture(true);
 
     /** Starts to choose the sources, unless an earlier leader has. If that fails, the build reads the chunks. */
@@ -81,6 +83,25 @@ public final class SourcePlanner {
         node.tasks().awaitDone(startDecision(), MAX_DECISION_WAIT);
     }
 
+    /**
+     * Has the holders replaced that would delay the build for longer than a replacement takes, although they deliver rows.
+     * {@code holdersByMinDelay} lists those above a delay.
+     */
+    public void monitorBacklogs(Function<Duration, List<String>> holdersByMinDelay) {
+        backloggedHolders = holdersByMinDelay.apply(
+                sources.getScanDuration().multipliedBy(3).dividedBy(2).plus(ReplacementPolicy.MIN_DELAY));
+        if (isBacklogDue()) {
+            var _ = startDecision();
+        }
+    }
+
+    /** A backlog is replaced together with any loss. By itself it starts a scan only long after the last one, which has delayed some holders. */
+    private boolean isBacklogDue() {
+        Duration pause = sources.getScanDuration().plus(ReplacementPolicy.MIN_DELAY.multipliedBy(2));
+        return !backloggedHolders.isEmpty()
+                && policy.measureNanosSinceScan(node.scheduler().getNanoTime()) > pause.toNanos();
+    }
+
     private synchronized CompletableFuture<Boolean> startDecision() {
         if (decision.isDone()) {
             decision = node.tasks().forkTask(() -> {
@@ -102,7 +123,10 @@ public final class SourcePlanner {
         suspectedHolders.removeAll(suspects);
         Set<String> lateHolders = selectLateHolders(current, usedShards);
         Set<Integer> lostShards = new TreeSet<>();
-        if (lateHolders.isEmpty() && usedShards.stream().noneMatch(unreadableShards::contains)) {
+        Set<String> backlogged = listHolders(current, current.listUsedShards(backloggedHolders::contains));
+        if (lateHolders.isEmpty()
+                && (backlogged.isEmpty() || !isBacklogDue())
+                && usedShards.stream().noneMatch(unreadableShards::contains)) {
             lostShards.addAll(chooser.listLostShards(current, current.listUsedShards(suspects::contains)));
             if (lostShards.isEmpty()) {
                 return;
@@ -111,8 +135,10 @@ public final class SourcePlanner {
         // Failures come in groups, and each generation scans the chunks.
         lostShards.addAll(chooser.listLostShards(current, usedShards));
         usedShards.stream().filter(unreadableShards::contains).forEach(lostShards::add);
-        String reason = "down or without a file: " + listHolders(current, lostShards) + ", late: " + lateHolders;
-        lostShards.addAll(current.listUsedShards(lateHolders::contains));
+        String reason = "down or without a file: " + listHolders(current, lostShards) + ", late: " + lateHolders
+                + ", backlogged: " + backlogged;
+        lostShards.addAll(
+                current.listUsedShards(holder -> lateHolders.contains(holder) || backlogged.contains(holder)));
         replaceShards(List.copyOf(lostShards), reason);
     }
 
