@@ -1,6 +1,7 @@
 # K400: one replacement of row files causes others
 
-**Status.** Open for failed connections. Late calls are [limited](#limiting-the-replacements), which has not run on a cluster. It came with [row file sources](row-file-sources.md), and no answer was wrong.
+**Status.** Fixed in the build: [the leader decides](#the-leader-decides) every replacement. A query load that exceeds the capacity can [still stall a night](#what-remains).
+It came with [row file sources](row-file-sources.md), and no answer was wrong.
 
 **Symptom.** The third night at [2 billion rows](two-billion-rows.md), on 400 one-core workers under the standard load, had no fault. It was cancelled after 510 s.
 The median query then took 68 s, and 17,697 failed. Prints took about a second again two minutes after the cancellation, when the load had ended.
@@ -22,39 +23,54 @@ A night with a print every 4 s had begun the same sequence when it was stopped a
 3. Its searches go to replicas without row files, which read candidates from cold chunks. In the collapse, `ChunkRowService.measureChunk` was a third of a worker's samples,
    and the kernel took 30% of the core. The load that took 9% of an idle worker's core then exceeded the capacity.
 
-**What has not sufficed.** Counting a pull's delay from its last page ended the same collapse on 36 workers; see the run's entry.
+## What did not suffice
 
-**Proposed fix.** Only the leader replaces the row files of a live worker, and only if its remaining shards, at its measured rate, would take longer than a pass.
-While a generation's scan runs, only a worker that is down or lacks a file starts another. The probe discounts a target whose processor is busy.
-The scan should also keep its results across generations.
+| Attempt | Result |
+|---|---|
+| Counting a pull's delay from its last page | Ended the collapse on 36 workers, but not on 400 |
+| A backoff of 4 minutes for late calls after the first replacement, and at most two slow marks | Failed connections stayed unlimited: 7 s without packets replaced 7 of 12 holders. Three stragglers after a loss held a build for 9 to 41 minutes (both simulated) |
 
-**Test.** `ReplacementLimitTest.temporaryConnectionTimeoutsReplaceAtMostTwoLiveHolders` blocks the packets between 12 workers for 7 s, and seven lose their row files.
+## The leader decides
 
-## Limiting the replacements
-
-**This has run only in the simulation,** where a scan does not slow down other calls, so the tests inject the delays. It implements a bound instead of the proposal above.
+A `SourceCall` retries a call for row files until it succeeds or they are replaced, and reports its delay to the leader. A call for chunks is tried three times after
+connection timeouts, because its substitutes would sort the chunks again. The *scan time* is estimated from the input, at 128 MB/s per core: 20 s for 10M rows.
 
 | Evidence against a holder | Its row files are replaced |
 |---|---|
-| Heartbeat timeout, failed call, missing or damaged file | Always, as before |
-| An overdue call | At once in generation 0. Later the scan can be the cause, so only after the backoff |
-| The leader's slow mark | At once while fewer than two live workers have been replaced, and then after the backoff |
-| No reply within 4 s, or a mark, when the leader lists the row files after a loss | No longer. The leader replaced all such holders in one step |
+| Heartbeat timeout, a refused call from the leader, a missing or damaged file | At once |
+| Two callers have waited for the scan time plus 8 s, or one for twice that | If the wait is also eight times, or two minutes above, the one that a quarter of the holders exceed. A call that delivers rows counts half |
+| The same without that comparison | After the scan time plus 30 s of failed calls, or 10 minutes of late ones |
+| A slow mark | Once a caller has waited for the scan time |
+| The dispatcher predicts that it ends 1.5 scan times plus 8 s after the median holder | Once the median holder is half done, for at most one holder in 20 |
 
-The backoff is the call's delay: 4 minutes in generation 1, doubled in each further one. A replacement of a late holder names the generation in which it was decided, and has no effect in
-another. Otherwise all pulls that become overdue together would each replace one.
+No replacement starts during the scan time of the previous one, and no delay in it counts. The delays of a caller that is slow or replaced itself do not count either.
 
-| Workers whose row files are replaced, simulated | Before | After |
+**A loss keeps earlier work.** Each generation adds replacements for its own shards only, and the leader starts their scan on all workers at once. A pull stays in the generation of the pass,
+and asks for replacements only where a call fails or is late. It thus keeps its [prefetched replies](build-barriers.md), even those of a dead holder. A replaced straggler does not scan its own chunks.
+
+**The probe** passes a worker whose processor is saturated. One that uses over a quarter of its cores must exceed three times the limits twice. The probe first waits for a reply from a
+peer that it has not called for 20 s. **A slow worker keeps its searches** unless they are late too, and at most one worker in 50 loses them.
+
+| Simulated, 12 workers, one seed | Before | After |
 |---|--:|--:|
-| Every remote pull is 15 s late, 12 workers (`ReplacementLimitTest`) | 11 | at most 1 |
-| One of 12 is killed, and the listings time out (`ReplacementLimitTest`) | 12 | 1 |
-| One of six busy workers is killed (`BusyHolderTest`) | 5 | 1 |
+| Three stragglers after a loss in the pass; after the pass, s | 2,491; 539 | 78; 52 |
+| The second, while a sorting straggler still postponed its own hedge | | 258 |
+| Three workers lost in turn in the pass; after it, s | 31; 16 | 18; 17 |
+| A one-way partition of a holder after a loss, in each direction, s | 6; 11 | **20; 20** |
+| One of six workers behind a slow link, mean of 14 runs, s | 9.2 | **10.0** |
+| `shards` with a holder ten times as slow, without and with the prediction, s | 19.1 | 14.5 |
+| Shards of 133 that end without the replacement of a killed holder (10 workers) | 107 | 118 |
 
-| Option | Verdict |
-|---|---|
-| A backoff of one minute, doubled per replaced live worker | Tried first. `BusyHolderTest` still lost one live holder |
-| No replacement for an overdue call at all | Not built: a slow processor passes the probe, and would set the pace |
-| Comparing each holder's rate with its peers' | Not built: a caller sees few holders at a time, so the leader would need new reports |
+## Wrong guesses
 
-**What remains.** A connection that is silent for 5 s fails its calls, which replaces row files without a limit. Load caused that at second 160. One healthy worker per build can still be
-replaced, or two with slow marks, and the searches of a marked worker still move (loop 3). The limit has a price: a third slow worker, or an unmarked straggler after any loss, now holds up the build for minutes.
+- **Three times the usual delay, remembered for a minute,** replaced busy holders in `BusyHolderTest` on five of six seeds. A longer memory and separate calls for replacements each left four
+  of ten. The factor of eight left none.
+- **Waiting for a first reply in every probe** added 2 s behind a slow link, and broke the limit of `SlowWorkerTest`.
+- **A replacement stalled every builder for 29 s** on 66 machines with 10M rows each (measured at `82f9d415`), because most shards need a few rows of each holder, and all pulls switched at once.
+  That night finished in 185 s with two replacements, the first a minute after its holder had become slow. Its first build had six false slow marks. The prediction, the pulls that stay and the second probe followed from it.
+- **A longer connection timeout** was not built. It would delay the detection of every dead peer, and a retry covers the same pauses.
+
+## What remains
+
+On the same 66 machines, a night with a print every 12 s was cancelled after 390 s. Queries saturated one worker, and its hedged searches then saturated the others, *before* any replacement.
+The one scan that followed got a tenth of each core. A loss still makes every worker read its chunks once.

@@ -20,10 +20,9 @@ partitions and shards therefore survives each replacement.
 | Of files that the version lacks | A slice of a chunk | Three replicas |
 | Of lost row files | A slice of an older chunk, filtered by the version's upper tree | Three replicas |
 
-A row file's partitions have a second, virtual replica. When `Scatter` fails over to it or, [within a limit](K400-replacement-cascade.md#limiting-the-replacements), would hedge to it, the caller commits a loss
-and aborts. Failures, timeouts and slow workers are thus decided by the same code as for chunks, in the pass and in the pulls alike.
-During the pass, the leader then repeats it, and only the replacements take time. Afterwards, a builder that needs a lost file keeps the rows
-that it has, and pulls the replacements, which their workers sort on demand. The dispatcher sees no failure, for which it would move the
+A row file's partitions have no second replica. Callers report failed and late calls, and [the leader decides](K400-replacement-cascade.md#the-leader-decides) on a loss.
+During the pass, it then repeats the pass, and only the replacements take time. Afterwards, a builder that needs a lost file keeps the rows
+that it has, and pulls the replacements. The dispatcher sees no failure, for which it would move the
 queued shards of healthy workers away from their rows.
 
 The pass sums the import's checksum for each row, which needs the row's chunk. A table of 16 buckets per chunk finds it without a
@@ -92,9 +91,8 @@ that took up to three minutes if the slow worker happened to train the root. Dup
 
 - **A substitute reads the same partition by id from the chunks' holders,** as a refill does. The partition list would never change. But this is the
   column "by id" with every row crossing the network once more, and the work lands on the two other index replicas instead of on all workers.
-- **One set of replacements per loss.** A generation instead replaces the previous one's, and selects the rows of all shards lost so far. The chunks
-  must be scanned again in either case, and a later failover repeats one scan instead of several. Since failures come in groups, the
-  leader asks every holder before it starts that scan, and a reader that finds one file missing reports all that it lacks.
+- **One set of replacements for all losses so far.** This was the first version, so that a failover would repeat one scan instead of several. Each loss then
+  discarded the running scan; see [K400](K400-replacement-cascade.md). Since failures come in groups, the leader asks every holder before it starts a scan.
 - **Repeating the pass on the leader after a late loss too,** and then the interrupted shard tasks. This was the first version. Shards that needed
   nothing from the lost worker waited for the scan as well, and the dispatcher duplicated them: losing 2 of 40 workers took 421 tasks for 371 shards (simulated).
 - **Labels from column files, for an index of format 1.** Each row file would need a part of every column file, so the calls grow with the
