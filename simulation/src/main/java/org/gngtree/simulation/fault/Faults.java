@@ -281,10 +281,13 @@ public final class Faults {
     }
 
     private void setDraining(SimulatedNode node, boolean draining) {
+        // Without a key, an attempt that has timed out could take effect after the next call.
+        String key = "draining-" + node.getName() + "-" + draining + "-"
+                + cluster.getLoop().getNowNanos();
         try {
             client.runWithRetries(
                     "set draining of " + node.getName() + " to " + draining,
-                    api -> api.setDraining(node.getName(), draining, null));
+                    api -> api.setDraining(node.getName(), draining, key));
         } catch (ApiException error) {
             // Too few workers would remain, or the worker has been replaced in the meantime.
             if (error.getCode() != ErrorCode.CONFLICT && error.getCode() != ErrorCode.NOT_FOUND) {
