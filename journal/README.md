@@ -115,6 +115,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [unreachable-input-timeouts](unreachable-input-timeouts.md) | A waiting build that gave no reason |
 | | [seed-dependent-tests](seed-dependent-tests.md) | Scripted tests that failed on other seeds |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
+| | [final-check-0.5.0](final-check-0.5.0.md) | The independent check of release 0.5.0 |
 | | [standard-load](standard-load.md) | Sizing range queries and checking answers at full size |
 | | [nights-benchmark](nights-benchmark.md) | Appending rows between rebuilds, and counting bytes in the kernel |
 | | [ci-duration](ci-duration.md) | Running the checks side by side |
