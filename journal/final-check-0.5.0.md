@@ -35,7 +35,7 @@ Four runs with 148,000 requests showed no wrong answer and no lost write, but th
 | After a forced recovery, a dataset answered 503 for good, and `recover-deletions` did not end that | A worker took the file of a new, uncommitted edit for a lost one | Fixed in `17647a9c` |
 | 7 of about 8,000 reads got 503 on healthy nodes | A merge or compaction replaced an edit file during the request | Fixed in `3ad9ef17` |
 | `recover-deletions --discard` retired all versions, although the recovery had lost nothing | It adopted the output of a compaction that was never committed | Open |
-| 4 filtered scans got 503 on healthy nodes | A compaction replaced a chunk during the scan | Open |
+| 4 filtered scans got 503 on healthy nodes | A compaction replaced a chunk during the scan | [K550](K550-scan-during-compaction.md) |
 | One of 24,023 erased labels was still on a disk | Unknown | Open |
 
 **Wrong guesses of the checker.** An edit that matches no row still takes a revision, and so does a recovery. A repeated `node add` seemed to fail, but the
