@@ -33,3 +33,6 @@ so its retry rightly found no damage, on 1 of 100 seeds. The rows survived on al
 **`ChunkRoutingTest`** began its import while workers were still joining. On 1 of 20 seeds a node knew the import but not the last worker, and forwarded a chunk to another worker than the announced one.
 That costs one transfer, and the API promises the route only while the workers stay the same. A first correction updated every node's catalog before the uploads, so it no longer tested lagging nodes.
 The import now begins within a millisecond of the last worker's join, and no catalog is updated by the test. 200 seeds pass.
+
+**`SmallHeapTest`** bounded a scratch file at 12 bytes per row of its run. A file now also holds each row's tree node and the statistics of its partitions, by design, and the largest
+had 16,501 bytes against 16,384. The bound is 13 bytes per row, for the files of all passes, and the test asserts the rows per run directly.
