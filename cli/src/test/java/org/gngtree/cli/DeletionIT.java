@@ -2,7 +2,6 @@ package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.commons.io.FileUtils;
 import org.gngtree.api.Answer;
 import org.gngtree.api.Filter;
 import org.gngtree.api.QueryRequest;
@@ -167,11 +165,11 @@ class DeletionIT extends ImportFixture {
     }
 
     /** Returns the files of the cluster that contain {@code pattern}. */
-    private List<File> findFiles(byte[] pattern) throws IOException {
-        List<File> matches = new ArrayList<>();
-        for (File file : FileUtils.listFiles(directory.resolveSibling("cluster").toFile(), null, true)) {
+    private List<Path> findFiles(byte[] pattern) throws IOException {
+        List<Path> matches = new ArrayList<>();
+        for (Path file : NodeFiles.listFiles(directory.resolveSibling("cluster"))) {
             try {
-                if (Files.readString(file.toPath(), StandardCharsets.ISO_8859_1)
+                if (Files.readString(file, StandardCharsets.ISO_8859_1)
                         .contains(new String(pattern, StandardCharsets.ISO_8859_1))) {
                     matches.add(file);
                 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -391,18 +390,11 @@ class ImportIT {
 
         assertSameDigest("objects", rows);
         assertSameDigest("tables", SAMPLES.resolve("lists.parquet"), SAMPLES.resolve("chunked-gzip.hdf5"));
-        assertThat(listLogFiles(directory.resolve("cluster").toFile()))
+        assertThat(NodeFiles.listFiles(directory.resolve("cluster")))
+                .filteredOn(file -> file.getFileName().toString().matches(".*\\.(log|jsonl)"))
                 .isNotEmpty()
-                .allSatisfy(log -> assertThat(Files.readString(log.toPath()))
+                .allSatisfy(log -> assertThat(Files.readString(log))
                         .doesNotContain(SeaweedServer.SECRET_ACCESS_KEY, SeaweedServer.ACCESS_KEY_ID));
-    }
-
-    /** Unlike {@link Files#walk}, this tolerates the marker files that a running node deletes during the listing. */
-    private static Stream<File> listLogFiles(File file) {
-        File[] children = file.listFiles();
-        return children == null
-                ? Stream.of(file).filter(candidate -> candidate.getName().matches(".*\\.(log|jsonl)"))
-                : Stream.of(children).flatMap(ImportIT::listLogFiles);
     }
 
     private static void importInputs(String dataset, InputFile... files) throws IOException {

@@ -17,7 +17,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -100,11 +99,12 @@ class ImportRecoveryIT extends ImportFixture {
             openImport = findOpenImport(client).orElseThrow();
         }
         String prefix = openImport.id() + "-chunk-";
-        try (Stream<Path> chunks = Files.find(
-                directory.resolveSibling("cluster"),
-                Integer.MAX_VALUE,
-                (path, _) -> path.getFileName().toString().startsWith(prefix))) {
-            Files.delete(chunks.findFirst().orElseThrow());
+        Path chunk = NodeFiles.listFiles(directory.resolveSibling("cluster")).stream()
+                .filter(path -> path.getFileName().toString().startsWith(prefix))
+                .findFirst()
+                .orElseThrow();
+        try {
+            Files.delete(chunk);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
