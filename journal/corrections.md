@@ -63,10 +63,13 @@ since its revision says nothing about the lost values. A folded correction thus 
 Until the decision, no chunk is compacted, merged or split, because a new chunk would hide the successor, and `orphan purge` keeps the successors. A chunk is never
 recovered from an older file, which would undo the erasures since.
 
+That rule adopted too much. An independent run recovered from the leader's log, which lost no commit, and `--discard` retired every version: a compaction had
+written a successor and never committed it. A chunk is now replaced only if the catalog lacks the folded revision, or if a listed edit file has lost the values for
+its rows. Otherwise every reader has the corrections already.
+
 ## Limits
 
-Rows without labels cannot get one, since a version states whether it has labels. If the lost history removed or erased corrected rows, and a stopped worker kept
-their chunk, a restored catalog can serve them again with their old values: no file has the new ones any longer.
+Rows without labels cannot get one, since a version states whether it has labels. A restored catalog can serve removed rows with their old values ([K520](K520-removed-corrected-rows.md)).
 
 ## Measurements
 

@@ -27,6 +27,19 @@ an old revision for its row count. Workers cache only the union, and a tree of t
 
 The price is that a merge after the backup looks like a lost deletion, so the operator must decide although nothing was lost.
 
+## Orphaned files that are not lost edits
+
+The first design took every orphaned edit file for a part of the lost history. But a worker also marks the files that were replaced or abandoned before the
+backup: a replaced one stays for 60 s, and on a stopped worker for longer. `LostDeletionTest` showed three wrong answers after a recovery that lost no commit:
+
+| Orphaned file | Result | Rule now |
+|---|---|---|
+| One input of a later merge | It replaced the merged file. With `--discard`, a query had 1,043 hits instead of 278 (simulated) | Only a newer file with all its sections replaces a listed one |
+| The first file of a rewritten correction | `--apply` repeated it, and undid a later correction | A section whose origin a listed file has is not lost |
+| An outdated attempt of a correction | The same | A correction that began before the last listed one is not lost, since it cannot have committed after it |
+
+The decision therefore reads the listed files too. An uncommitted attempt of a deletion, or of a correction after the last listed one, still counts as lost.
+
 ## A running request
 
 A request names edit files from the catalog at its start, and a node looked those names up in its current one. An independent run with one correction per second therefore

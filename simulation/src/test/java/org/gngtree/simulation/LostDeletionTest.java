@@ -10,11 +10,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Deletion;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.OrphanedFile;
@@ -24,15 +27,20 @@ import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.edit.EditFile;
+import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a catalog from before a deletion or a compaction. */
 class LostDeletionTest {
+    private static final String CORRECTED_PERSON = "corrected person";
+
     private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
@@ -293,6 +301,158 @@ class LostDeletionTest {
             scenario.buildVersion();
             scenario.checkPersons("p1", "first", "second");
         });
+    }
+
+    /** The catalog has the correction and its values, as it does if the compaction was never committed. */
+    @Test
+    void successorWithoutALostCorrectionRetiresNoVersion() {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(3);
+            scenario.updatePerson("p1", "listed", null);
+            scenario.buildVersion();
+            Runnable restoreLog = cluster.backUpLog();
+            Chunk replaced = scenario.listChunks().getFirst();
+            scenario.setRetention(1);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "fold", () -> scenario.listChunks().contains(replaced) ? "pending" : null);
+            scenario.forceRecovery(restoreLog, List.of());
+            scenario.buildVersion();
+
+            recoverDeletions(false);
+
+            assertThat(scenario.getStatus().versions()).hasSize(3);
+            scenario.checkPersons("p1", "listed");
+        });
+    }
+
+    /** The recovery loses no commit, but the workers have not yet deleted the first file of a rewritten edit. */
+    @Test
+    void replacedEditFileDoesNotUndoALaterCorrection() {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            scenario.updatePerson("p1", "first", null);
+            scenario.buildVersion();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "rewrite", () -> scenario.listEdits().getFirst().firstRevision() == null ? "pending" : null);
+            scenario.updatePerson("first", "second", null);
+            scenario.forceRecovery(cluster.backUpLog(), List.of());
+
+            recoverDeletions(true);
+
+            StoredRow row = client.callWithRetries("row", api -> api.getRow(DATASET, 51));
+            assertThat(row.attributes()).containsEntry("person", "second");
+        });
+    }
+
+    /** The file stands for an attempt of a correction that a later one has outdated, and which a stopped worker has kept. */
+    @Test
+    void uncommittedAttemptDoesNotUndoALaterCorrection() {
+        scenario.runWithVersion(() -> {
+            scenario.updatePerson("p1", "first", null);
+            Catalog catalog = cluster.getCommittedCatalog();
+            String name = scenario.listEdits().getFirst().fileName();
+            SimulatedNode holder =
+                    scenario.scripted.listHolders(catalog.requireBlob(name)).getFirst();
+            var disk = holder.getMachine().getDisk();
+            EditSection committed = new EditFile(name, disk.getFiles().get(name).getContents())
+                    .decodeSections()
+                    .getFirst();
+            long ownerId = committed.originId() - 1;
+            EditFile attempt = EditFile.encodeSections(
+                    ownerId,
+                    catalog.computeDatasetKey(DATASET),
+                    List.of(new EditSection(ownerId, 0, committed.ids(), committed.correction())));
+            scenario.updatePerson("first", "second", null);
+            Runnable restoreLog = cluster.backUpLog();
+            scenario.forceRecovery(
+                    () -> {
+                        restoreLog.run();
+                        var files = disk.copyFiles();
+                        var file = disk.copyFiles().get(name);
+                        file.replaceContents(attempt.contents());
+                        files.put(attempt.name(), file);
+                        disk.replaceFiles(files);
+                    },
+                    List.of());
+
+            recoverDeletions(true);
+
+            StoredRow row = client.callWithRetries("row", api -> api.getRow(DATASET, 51));
+            assertThat(row.attributes()).containsEntry("person", "second");
+        });
+    }
+
+    /** The recovery loses no commit, but a stopped worker has kept one of the files that were merged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacedEditFileDoesNotReplaceTheMergedFile(boolean applies) {
+        scenario.runWithVersion(() -> {
+            deleteAndMerge(0, 18);
+            Blob file = cluster.getCommittedCatalog()
+                    .requireBlob(scenario.listEdits().getFirst().fileName());
+            scenario.scripted.listHolders(file).getFirst().getMachine().cutPower();
+            deleteAndMerge(18, 36);
+            assertThat(cluster.getCommittedCatalog().blobs()).doesNotContainKey(file.name());
+            long rowCount = scenario.getStatus().rowCount();
+            scenario.forceRecovery(cluster.backUpLog(), List.of());
+
+            recoverDeletions(applies);
+
+            assertThat(countHits()).isEqualTo(rowCount);
+            scenario.checkPersons("p1", "p20", "p38");
+        });
+    }
+
+    @Test
+    void appliedDeletionHidesTheRowsWhoseCorrectionIsErased() {
+        assertThat(readPersonAfterRestore(() -> scenario.deletePersons(CORRECTED_PERSON)))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("K520: the rows of a removed file return without their correction")
+    void rowsOfARemovedFileDoNotReturnWithTheirOldValues() {
+        assertThat(readPersonAfterRestore(() -> scenario.removeFile(2)))
+                .isIn(Optional.empty(), Optional.of(CORRECTED_PERSON));
+    }
+
+    /**
+     * Corrects the rows of file 2 while a worker with their chunk is stopped, runs {@code removeRows}, and restores the catalog once no file
+     * has the new value. Returns the person of one of those rows, or empty if it does not exist.
+     */
+    private Optional<Object> readPersonAfterRestore(Runnable removeRows) {
+        AtomicReference<Optional<StoredRow>> row = new AtomicReference<>();
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 10, _ -> "other");
+            scenario.importFile("removed.csv", 1, _ -> "misspelled");
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            Runnable restoreLog = cluster.backUpLog();
+            Chunk chunk = scenario.listChunks().getLast();
+            Blob columnFile = cluster.getCommittedCatalog().requireBlob(chunk.labelBlobName());
+            scenario.scripted.listHolders(columnFile).getFirst().getMachine().cutPower();
+            scenario.updatePerson("misspelled", CORRECTED_PERSON, null);
+            assertThat(scenario.findFiles(List.of(CORRECTED_PERSON))).isNotEmpty();
+            removeRows.run();
+            scenario.buildVersion();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "erasure",
+                    () -> scenario.findFiles(List.of(CORRECTED_PERSON)).isEmpty() ? null : "pending");
+            scenario.forceRecovery(restoreLog, List.of());
+
+            recoverDeletions(true);
+
+            row.set(client.tryWithRetries("row", ErrorCode.NOT_FOUND, api -> api.getRow(DATASET, chunk.firstId())));
+        });
+        return row.get().map(found -> found.attributes().get("person"));
+    }
+
+    /** Deletes the persons from {@code firstIndex} to below {@code endIndex} one by one, and waits for a merge of their edit files. */
+    private void deleteAndMerge(int firstIndex, int endIndex) {
+        IntStream.range(firstIndex, endIndex - 1).forEach(index -> scenario.submitDeletion("p" + index));
+        scenario.deletePersons("p" + (endIndex - 1));
+        scenario.scripted.convergence.waitUntilResolved(
+                "merge", () -> scenario.listEdits().size() < 16 ? null : "pending");
     }
 
     private Deletion recoverDeletions(boolean applies) {

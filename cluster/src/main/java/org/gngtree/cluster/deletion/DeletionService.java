@@ -63,7 +63,7 @@ public final class DeletionService {
             new LostEdits(catalog).checkComplete(dataset, names);
         }
         List<EditSection> lostSections =
-                new EditRecovery(node, committer).restoreListedEdits(dataset, orphaned.loadSections(names));
+                new EditRecovery(node, committer).restoreListedEdits(dataset, orphaned.loadFiles(names));
         new ChunkRecovery(node, orphans, committer.edits).recoverFoldedChunks(dataset);
         if (applies && (isRepetition || !names.isEmpty())) {
             revision = committer.commitEdit(

@@ -30,10 +30,15 @@ public record EditSection(
             if (section.correction != null) {
                 pending.add(new Correction(
                         section.correction.pendingIds.subtractSet(foldedIds), section.correction.values));
-                foldedIds = IdSet.uniteSets(List.of(foldedIds, section.ids.subtractSet(section.correction.pendingIds)));
+                foldedIds = IdSet.uniteSets(List.of(foldedIds, section.findValuelessIds()));
             }
         }
         return pending.reversed();
+    }
+
+    /** Returns the corrected rows whose values a rewrite has removed from this section. */
+    public IdSet findValuelessIds() {
+        return correction == null ? IdSet.fromIds() : ids.subtractSet(correction.pendingIds);
     }
 
     /** Returns the section as part of a rewritten file of {@code edit}, with values only for the rows in {@code chunks}, which are in id order. */

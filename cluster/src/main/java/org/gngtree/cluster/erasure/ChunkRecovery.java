@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -23,6 +24,7 @@ import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditFile;
+import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanService;
@@ -35,8 +37,8 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
     private static final int MAX_FAILURE_COUNT = 3;
 
     /**
-     * Replaces each chunk of dataset {@code name} into whose successor the lost history has folded a correction, even if the files of the chunk
-     * are intact: the edit file may no longer have the values. Throws a retryable error unless all are replaced.
+     * Replaces each chunk of dataset {@code name} into whose successor the lost history has folded a correction that the listed edits lack,
+     * even if the files of the chunk are intact. Throws a retryable error unless all are replaced.
      */
     public void recoverFoldedChunks(String name) {
         ChunkReplacer replacer =
@@ -46,10 +48,12 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             Dataset dataset = catalog.requireDataset(name);
             OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
             List<Successor> successors = listSuccessors(orphaned);
+            Map<String, IdSet> valuelessIdsByName = new HashMap<>();
             List<Chunk> chunks = dataset.input().files().stream()
                     .flatMap(file -> file.chunks().stream())
                     .filter(chunk -> selectRanges(successors, chunk).stream()
-                            .anyMatch(range -> range.successor.foldedRevision > chunk.findFoldedRevision()))
+                            .anyMatch(range -> lacksCorrection(
+                                    dataset, chunk, range.successor.foldedRevision, valuelessIdsByName)))
                     .limit(ChunkReplacer.countBatchChunks(catalog))
                     .toList();
             if (chunks.isEmpty()) {
@@ -83,9 +87,29 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
         return tasks;
     }
 
+    /** Returns whether neither {@code chunk} nor the listed edit files have the values of a correction up to {@code foldedRevision}. */
+    private boolean lacksCorrection(
+            Dataset dataset, Chunk chunk, long foldedRevision, Map<String, IdSet> valuelessIdsByName) {
+        return foldedRevision > chunk.findFoldedRevision()
+                && (dataset.input().edits().findEdit(foldedRevision).isEmpty()
+                        || chunk.corrections().stream()
+                                .anyMatch(correction -> !valuelessIdsByName
+                                        .computeIfAbsent(correction.editFileName(), this::loadValuelessIds)
+                                        .selectChunks(List.of(chunk))
+                                        .isEmpty()));
+    }
+
+    /** Returns the corrected rows for which the listed edit file {@code name} no longer has values. */
+    private IdSet loadValuelessIds(String name) {
+        return IdSet.uniteSets(edits.fetchSections(name).stream()
+                .map(EditSection::findValuelessIds)
+                .toList());
+    }
+
     private IdSet loadDeletedIds(OrphanedEdits orphaned, Dataset dataset) {
         return IdSet.uniteSets(List.of(
-                EditFile.uniteDeletedIds(orphaned.loadSections(orphaned.listNames(BlobKind.EDIT))),
+                EditFile.uniteDeletedIds(
+                        OrphanedEdits.selectNewestSections(orphaned.loadFiles(orphaned.listNames(BlobKind.EDIT)))),
                 edits.loadIds(dataset.input().edits().edits().stream()
                         .map(Edit::fileName)
                         .toList())));

@@ -3,7 +3,9 @@ package org.gngtree.cluster.orphan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -75,22 +77,33 @@ public final class OrphanedEdits {
         return holdersByName.getOrDefault(name, List.of());
     }
 
-    /** Returns the sections of the edit files {@code names} in the order of their commits, each from the newest file that has it. */
-    public List<EditSection> loadSections(List<String> names) {
-        SortedMap<Long, List<EditSection>> sectionsByOrigin = new TreeMap<>();
+    /** Returns the sections of each of the edit files {@code names}, the oldest file first. */
+    public SequencedMap<String, List<EditSection>> loadFiles(List<String> names) {
+        SequencedMap<String, List<EditSection>> sectionsByName = new LinkedHashMap<>();
         names.stream()
                 .sorted(Comparator.comparingLong(BlobNames::getOwnerId))
-                .map(name -> new Scatter<String, List<EditSection>>(
-                                node.scheduler(),
-                                HedgePolicy.LARGE_QUERY,
-                                this::listHolders,
-                                (worker, _) ->
-                                        new EditFile(name, node.peers().callNode(worker, READ, name)).decodeSections())
-                        .describeItemsWith(Function.identity())
-                        .collectReplies(List.of(name))
-                        .getFirst())
+                .forEach(name -> sectionsByName.put(name, loadFile(name)));
+        return sectionsByName;
+    }
+
+    /** Returns the sections of a result of {@link #loadFiles} in the order of their commits, each from the newest file that has it. */
+    public static List<EditSection> selectNewestSections(SequencedMap<String, List<EditSection>> sectionsByName) {
+        SortedMap<Long, List<EditSection>> sectionsByOrigin = new TreeMap<>();
+        sectionsByName
+                .values()
                 .forEach(sections -> sectionsByOrigin.putAll(
                         sections.stream().collect(Collectors.groupingBy(EditSection::originId))));
         return sectionsByOrigin.values().stream().flatMap(List::stream).toList();
+    }
+
+    private List<EditSection> loadFile(String name) {
+        return new Scatter<String, List<EditSection>>(
+                        node.scheduler(),
+                        HedgePolicy.LARGE_QUERY,
+                        this::listHolders,
+                        (worker, _) -> new EditFile(name, node.peers().callNode(worker, READ, name)).decodeSections())
+                .describeItemsWith(Function.identity())
+                .collectReplies(List.of(name))
+                .getFirst();
     }
 }
