@@ -28,10 +28,8 @@ final class SimdScanKernels implements ScanKernels {
     private static final int BYTE_COUNT = BYTES.length();
     private static final int FLOAT_COUNT = FLOATS.length();
     private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
-    private static final long COLUMN_SIZE = BLOCK_ROW_COUNT;
-
-    /** From the start of a slice in the first column of a stage to its end in the last. */
-    private static final long COLUMN_SPAN = CodeSegment.FULL_BLOCK_SIZE - COLUMN_SIZE + BYTE_COUNT;
+    /** The distance between two columns of a block. */
+    private static final long STRIDE = BLOCK_ROW_COUNT;
 
     private static final TableEdges EDGES = TableEdges.computeEdges(BYTE_COUNT);
     /** The bits of a gap whose square rounds down to {@link #MAX_SUM}. */
@@ -267,54 +265,54 @@ final class SimdScanKernels implements ScanKernels {
         for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
             int slice = Long.numberOfTrailingZeros(remaining);
             int row = slice * BYTE_COUNT;
-            // One check of this slice's bounds replaces those of its 16 columns.
-            MemorySegment codes = buffer.asSlice(
-                    stageOffset + (row >>> 6) * CodeSegment.FULL_BLOCK_SIZE + (row & (BLOCK_ROW_COUNT - 1)),
-                    COLUMN_SPAN);
-            ByteVector even = fromMemorySegment(BYTES, codes, 0, ORDER).selectFrom(table0);
-            ByteVector odd = fromMemorySegment(BYTES, codes, COLUMN_SIZE, ORDER).selectFrom(table1);
+            // A slice of the buffer would save bounds checks, but the JIT compiler allocates it once mapped files are
+            // sliced too.
+            long start = stageOffset + (long) (row >>> 6) * CodeSegment.FULL_BLOCK_SIZE + (row & (BLOCK_ROW_COUNT - 1));
+            ByteVector even = fromMemorySegment(BYTES, buffer, start, ORDER).selectFrom(table0);
+            ByteVector odd =
+                    fromMemorySegment(BYTES, buffer, start + STRIDE, ORDER).selectFrom(table1);
             even = even.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 2 * COLUMN_SIZE, ORDER).selectFrom(table2));
+                    fromMemorySegment(BYTES, buffer, start + 2 * STRIDE, ORDER).selectFrom(table2));
             odd = odd.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 3 * COLUMN_SIZE, ORDER).selectFrom(table3));
+                    fromMemorySegment(BYTES, buffer, start + 3 * STRIDE, ORDER).selectFrom(table3));
             even = even.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 4 * COLUMN_SIZE, ORDER).selectFrom(table4));
+                    fromMemorySegment(BYTES, buffer, start + 4 * STRIDE, ORDER).selectFrom(table4));
             odd = odd.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 5 * COLUMN_SIZE, ORDER).selectFrom(table5));
+                    fromMemorySegment(BYTES, buffer, start + 5 * STRIDE, ORDER).selectFrom(table5));
             even = even.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 6 * COLUMN_SIZE, ORDER).selectFrom(table6));
+                    fromMemorySegment(BYTES, buffer, start + 6 * STRIDE, ORDER).selectFrom(table6));
             odd = odd.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 7 * COLUMN_SIZE, ORDER).selectFrom(table7));
+                    fromMemorySegment(BYTES, buffer, start + 7 * STRIDE, ORDER).selectFrom(table7));
             even = even.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 8 * COLUMN_SIZE, ORDER).selectFrom(table8));
+                    fromMemorySegment(BYTES, buffer, start + 8 * STRIDE, ORDER).selectFrom(table8));
             odd = odd.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 9 * COLUMN_SIZE, ORDER).selectFrom(table9));
+                    fromMemorySegment(BYTES, buffer, start + 9 * STRIDE, ORDER).selectFrom(table9));
             even = even.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 10 * COLUMN_SIZE, ORDER).selectFrom(table10));
+                    fromMemorySegment(BYTES, buffer, start + 10 * STRIDE, ORDER).selectFrom(table10));
             odd = odd.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 11 * COLUMN_SIZE, ORDER).selectFrom(table11));
+                    fromMemorySegment(BYTES, buffer, start + 11 * STRIDE, ORDER).selectFrom(table11));
             even = even.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 12 * COLUMN_SIZE, ORDER).selectFrom(table12));
+                    fromMemorySegment(BYTES, buffer, start + 12 * STRIDE, ORDER).selectFrom(table12));
             odd = odd.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 13 * COLUMN_SIZE, ORDER).selectFrom(table13));
+                    fromMemorySegment(BYTES, buffer, start + 13 * STRIDE, ORDER).selectFrom(table13));
             even = even.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 14 * COLUMN_SIZE, ORDER).selectFrom(table14));
+                    fromMemorySegment(BYTES, buffer, start + 14 * STRIDE, ORDER).selectFrom(table14));
             odd = odd.lanewise(
                     SUADD,
-                    fromMemorySegment(BYTES, codes, 15 * COLUMN_SIZE, ORDER).selectFrom(table15));
+                    fromMemorySegment(BYTES, buffer, start + 15 * STRIDE, ORDER).selectFrom(table15));
             ByteVector sum = even.lanewise(SUADD, odd);
             if (stage != 0) {
                 sum = sum.reinterpretAsInts()
@@ -374,7 +372,7 @@ final class SimdScanKernels implements ScanKernels {
 
     @Override
     public void joinBlock(NibblePlanes planes, int block, MemorySegment buffer, int offset) {
-        MemorySegment target = buffer.asSlice(offset, CodeSegment.FULL_BLOCK_SIZE);
+
         IntVector mask = IntVector.broadcast(INTS, (int) NibblePlanes.LOW_NIBBLES);
         for (int index = 0; index < NibblePlanes.BLOCK_SIZE; index += BYTE_COUNT) {
             int source = block * NibblePlanes.BLOCK_SIZE + index;
@@ -384,10 +382,10 @@ final class SimdScanKernels implements ScanKernels {
             IntVector difference = coarse.lanewise(LSHR, 4).lanewise(XOR, fine).and(mask);
             coarse.lanewise(XOR, difference.lanewise(LSHL, 4))
                     .reinterpretAsBytes()
-                    .intoMemorySegment(target, index, ORDER);
+                    .intoMemorySegment(buffer, (long) offset + index, ORDER);
             fine.lanewise(XOR, difference)
                     .reinterpretAsBytes()
-                    .intoMemorySegment(target, (long) NibblePlanes.BLOCK_SIZE + index, ORDER);
+                    .intoMemorySegment(buffer, (long) offset + NibblePlanes.BLOCK_SIZE + index, ORDER);
         }
     }
 
