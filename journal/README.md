@@ -33,7 +33,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [rebuild-under-load](rebuild-under-load.md) | A reservation for builds, later hedges, and fewer transfers in flight |
 | | [earlier-performance](earlier-performance.md) | The targets and figures before 0.4.0 |
 | | [two-billion-rows](two-billion-rows.md) | The rebuild from row files on 36 and on 400 machines |
-| | [thousand-machines](thousand-machines.md) | 10 million rows per worker, on 66 and on 996 machines |
+| | [ten-million-rows-per-worker](ten-million-rows-per-worker.md) | 10 million rows per worker, on 66 and on 496 machines |
 | | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
 | | [id-gaps](id-gaps.md) | Runs of ids in chunk files, their repair, and a payload per row |
 | | [attribute-storage](attribute-storage.md) | Labels and attributes in one column file, and their cost in an import |

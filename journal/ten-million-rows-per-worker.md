@@ -1,4 +1,4 @@
-# 10 million rows per worker, on 66 and on 996 machines
+# 10 million rows per worker, on 66 and on 496 machines
 
 ## Questions
 
@@ -8,6 +8,7 @@ One machine cannot hold these rows, and its workers share one disk, one page cac
    How long do `verify` and the sampled scan take? Does a rebuild survive the loss of 5% of the workers and the leader? Where are the workers idle?
    Does a build of more than 2^32 rows work, which no run has had? The run also tests the procedure of the next.
 2. **996 workers with 10 billion rows.** Do a first build, a night with prints and `verify` finish on 1,000 nodes, with the answers of a scan? Is R5 met?
+   **No more than 500 machines were available,** so the run asks the same of 496 workers with 4.96 billion rows.
 
 All figures are measured once by `benchmarks/measure-cluster`, on `manifold` rows with the defaults and retention 1. A worker has one AMD EPYC core, 4 GiB and 25.6 GB of free disk,
 and its traffic runs through tunnels on that core. Three coordinators have four cores each. **The programs did not alternate.**
