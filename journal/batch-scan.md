@@ -137,3 +137,36 @@ Copying a block into the aligned tile pays only if several probes scan it, so up
 two rows of real figures is partly noise. Always testing nibbles, and three other ways of prefetching, each changed at most the noise.
 
 `duplicates` is slower by 5 to 25 microseconds. On the release's own index, the ratios are 1.07 to 1.10, so part of it comes from the new tree; its largest cost is testing the boxes of exact leaves.
+
+## The last changes
+
+Measured in thread CPU time on the Zen 5 machine at a load of 50 to 380, with the workers' compiler options. The variants alternated in one JVM, and a ratio is the median of 5 to 21 passes.
+
+| Change | Gain by itself |
+|---|---|
+| A node's ids are tested before its box | Single `duplicates` probes took 0.89 and 0.91 times as long as in 0.4.0 at k = 10 and 100, instead of 1.08 and 1.05 |
+| A tile keeps its decoded blocks for later probes | Real batches: 0.98, 0.95 and 1.02 at k = 10, 100 and 1,000; a correlated filter: 0.95. I had calculated 0.92 for k = 1,000 |
+| **No slice of the tile's buffer per block** | See below |
+| Tables of 128 instead of 512 probes per pass | 1.05; dropped |
+
+**The kernel allocated in some JVMs.** Batches were no faster than in 0.4.0, and took 1.26 MB per probe, which is one `MemorySegment` per scanned block. Probably slices of mapped row files
+had spoiled the type profile before the kernel was compiled. Such JVMs took 1,630 to 1,760 microseconds per probe, against 880 without slices. In a JVM that apparently removed the allocation, slices were 8% faster in batches
+and 13% singly. With AVX2 they were 29% slower in batches and 5% faster singly. On an AVX2 worker with a million rows, a print took 1.8 to 2.0 s instead of 2.4 to 2.8, in one run each on different cores; both collected equally often, so that is not the allocation.
+
+| Real rows, microseconds per probe, three alternating rounds | Now | Faiss, 1,024 at once | Faiss over now |
+|---|--:|--:|--:|
+| k = 10, 2,816 at once | 825, 838, 1,042 | 5,436, 7,820, 5,063 | **6.6, 9.3, 4.9** |
+| k = 100, 512 | 1,811, 2,088, 1,937 | 6,141, 7,010, 6,209 | 3.4, 3.4, 3.2 |
+| k = 1,000, 256 | 7,347, 7,785, 8,225 | 6,871, 6,032, 6,135 | 0.94, 0.77, 0.75 |
+
+k = 10 stays missed: its bottleneck is the 31,600 block lookups of the [roofline](#roofline), which no option above reduces. At k = 1,000 the bottleneck is decoding and offering 25,000 rows, at 42% of the samples; the lookups are 21% and the row reads 16%.
+
+| Now over 0.4.0, seven passes | k = 10 | k = 100 | k = 1,000 | Radius | Cube | Partial box | k = 10 in batches of 256 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `manifold` | 0.86 | 0.93 | 0.91 | 0.87 | 1.00 | 0.98 | 0.66 |
+| `skewed` | **1.18** | 0.93 | 1.05 | 0.94 | 0.94 | 1.00 | 1.00 |
+| Real | 1.05 | 1.08 | 1.04 | 1.01 | 0.97 | 0.92 | 0.72 |
+| `duplicates` | 0.89 | 0.94 | 1.00 | **1.10** | 1.04 | | |
+
+The bold cells were 0.98 and 1.03 in the run before the kernel's change, in which single real probes had 1.13 to 1.20. Differences under 10% are thus within the noise between runs, and "no query is slower" is not shown.
+`skewed` at k = 1,000 was 5 to 8% slower in all three comparisons. Single real probes are bound by memory: joining the nibbles of stage 0 is a third of their samples.

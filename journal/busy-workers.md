@@ -37,3 +37,9 @@ cost, and then refused their own. The builds' threads got under 10% of such a co
 | A replica takes over a refused search only below a backlog of 1 s | It keeps the capacity for its own shards, and the client's backoff sheds the rest. An idle replica still answers, and failover from a dead worker is unchanged |
 | No second relay repeats a call that the workers have refused | Up to three relays sent the same calls to a whole group |
 | The threads of builds have a reservation of their own, a third of the searches' time | The common quarter counted the compiler, which on that worker took half as much as the searches, and so satisfied it alone |
+
+The last was measured on three pinned one-core workers with 2.4M rows, directly after a restart, at 300 kNN queries a second without retries. A rebuild took 34 and 30 s instead of 53 and 51, in alternating runs
+that also differ by the other two changes. Meanwhile they answered 176 and 214 queries a second instead of 192 and 176.
+
+**Not fixed.** When three of the 66 workers died during a night, their replicas had neither resident codes nor row files, and all workers saturated at 15 queries a second. Clients sent each query about seven
+times, and every attempt repeats the work of the workers that do not refuse it. A receiving node that refuses before its first call, while a needed worker has just refused, is untried.

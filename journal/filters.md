@@ -77,6 +77,17 @@ At 10%, the search threads are 55% of a worker's time and the lookups 2%; the re
 With 10 sites, the mean squared distance of the nearest match is 12.3 instead of 0.34, so this is another query: it searches 4.7 shards instead of 1.9, and reads 42 rows instead of 9. Byte tables lose
 about 7% of the squared radius to rounding, which is much of a distant cluster's depth, so decoding becomes a fifth of the time. Untried: tables of the excess over a block's smallest gap.
 
+Two later runs on Zen 5 cores, before and after a tile kept its decoded blocks, had 0.51 s unfiltered. At 10% they gave **0.82** and **0.84**, and with 50, 10 and 1 sites **1.43, 1.90, 1.69** and **1.69, 2.18, 1.67**. The other
+filters gave 0.59 to 1.06 and 0.65 to 1.24; the machine was busier in the second. Without the cluster, 10% takes 0.6 of the unfiltered search, and 10 sites 2.7.
+
+| Tried for 10 sites | Time against before, alternating in one JVM |
+|---|---|
+| A tile keeps its decoded blocks | 0.95 |
+| Also a pass over the nearest subtrees first, to tighten the seed's bound | 0.97, and 1.08 at 10%; dropped |
+| Tables of the excess | Not built: the outer cells are unbounded, so the smallest gap of a distant probe is 0 |
+
+**The bottleneck is that the nearest match is six times as far away,** so several whole clusters must be scanned. Decoding is 30% of that and the tables 9%; without both, the ratio would still be about 1.3.
+
 ## Building
 
 A column file can have other replicas than its chunk, so a build fetches payloads by id, and attaches them only for the shuffle. Training passes copy none.

@@ -60,3 +60,12 @@ collapsed from one saturated worker, whose searches moved to its replicas. **Two
 
 - Every reservation of a query ran the eviction while the cache was above 5/8, which took 14% of a worker's samples. Queries now start it only above 13/16.
 - A standby index in use had its codes paged out above 5/8. It now yields only above 13/16, still before the serving ones.
+
+## Costs of a wide fan-out
+
+These follow from the code, and **were not timed,** because a loopback cluster has neither the shards nor the catalog.
+
+- A relay ran on a virtual thread, and a single core has one carrier, which does not preempt the build's bookkeeping. Relays now have platform threads.
+- The receiving node looked up each selected shard in the catalog only to choose its relay, which for a batch at 10 billion rows is nearly 22,000 lookups. It now remembers the first replicas, and intersects bit sets per call.
+
+Why workers were 40% idle during 60 prints at 2 billion rows remains unknown. Three local workers stayed busy throughout.

@@ -50,6 +50,18 @@ a print's profile; a quarter is the compiler, and a fifth the interpreter. The t
 
 `local query` answers one query at a time again unless `--batch-size` is given, because its `elapsed_seconds` is a latency.
 
+## The final code
+
+Median elapsed seconds on 1.2M `skewed` rows and two one-core workers, at a machine load of 250. The interfaces ran one after another. HTTP sends prepared bodies and does not parse the answers.
+
+| | HTTP | Java | Python | The command, less one probe |
+|---|--:|--:|--:|--:|
+| A print | 0.46 | 0.39 | 0.52 | 0.68 |
+| A latent | 0.017 | 0.021 | 0.024 | Not measurable: 0.89 to 1.10, against 0.93 to 1.29 for one probe |
+| An earlier run: a print; a latent | 0.55; 0.021 | 0.55; 0.031 | 0.93; 0.030 | |
+
+Python is thus at 1.3 to 1.7 times the fastest, and the command at 1.7 for a print. Their bottleneck is the client's own conversion of 186,000 coordinates to JSON, in the command with a cold JVM; only a binary batch would remove it.
+
 ## Spreading queries
 
 Queries go to the endpoints in turn. Staying on one node had also kept a client's versions in order, because nodes learn of a commit at different times. The clients now
