@@ -61,6 +61,17 @@ peer that it has not called for 20 s. **A slow worker keeps its searches** unles
 | `shards` with a holder ten times as slow, without and with the prediction, s | 19.1 | 14.5 |
 | Shards of 133 that end without the replacement of a killed holder (10 workers) | 107 | 118 |
 
+Real processes on loopback did not reproduce the collapse. There were 16 workers on five shared cores, with 2.5M rows and two query clients, and no query failed.
+
+| Night, s, measured once | `c2bc9f69` | `e8bb84ee` |
+|---|--:|--:|
+| No fault | 20.1 | 16.7 |
+| Six workers stopped for 3 s in turn | 18.4 | 18.0 |
+| Workers killed every 3 s, of which two were replaced | 10.3 | 8.2 |
+| One killed, and three stopped for 97% of the time | 45.9 | **68.0** |
+
+In the last, the leader replaced the three one at a time within 31 s. Before, a slow holder or a late listing sufficed, which took 9 s.
+
 ## Wrong guesses
 
 - **Three times the usual delay, remembered for a minute,** replaced busy holders in `BusyHolderTest` on five of six seeds. A longer memory and separate calls for replacements each left four
@@ -73,4 +84,4 @@ peer that it has not called for 20 s. **A slow worker keeps its searches** unles
 ## What remains
 
 On the same 66 machines, a night with a print every 12 s was cancelled after 390 s. Queries saturated one worker, and its hedged searches then saturated the others, *before* any replacement.
-The one scan that followed got a tenth of each core. A loss still makes every worker read its chunks once.
+The one scan that followed got a tenth of each core. A loss still makes every worker read its chunks once, and [can start the same overload](K500-overload-after-a-loss.md).

@@ -390,5 +390,6 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K276](K276-mixed-frame-rounding.md): a data frame hides the rounding of some integers above 2^53
 - [K360](K360-lost-codebooks.md): an index file is lost together with its codebooks
 - [K400](K400-replacement-cascade.md): one replacement of row files causes others
+- [K500](K500-overload-after-a-loss.md): the loss of workers can overload the others and stall a rebuild
 - [K520](K520-removed-corrected-rows.md): removed rows return without their correction after a restore
 - [K550](K550-scan-during-compaction.md): a compaction fails a running filtered scan

@@ -1,0 +1,47 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A search that reads its candidates from the chunks loads many workers, and their disks. */
+class SubstituteCostTest {
+    private static final String CHUNK_READ_METHOD = "rows.measure";
+
+    private final RowFileScenario scenario = new RowFileScenario(16, 12);
+    private final SimulatedCluster cluster = scenario.scripted.cluster;
+
+    @Test
+    void queryReadsNoChunkWhileAllWorkersAreUp() {
+        scenario.runChecks(
+                ExecutionPlan.RowFiles.ON_BUILDER,
+                () -> assertThat(countChunkReadsAfter(() -> {})).isZero());
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K500: the searches of a lost worker's shards read chunks until the repair, and can overload the others")
+    void queryReadsNoChunkTwoMinutesAfterTheLossOfAWorker() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            String holder = scenario.getIndexBlob(0).replicas().getFirst();
+
+            assertThat(countChunkReadsAfter(cluster.getNode(holder).getMachine()::killProcess))
+                    .isZero();
+        });
+    }
+
+    /** Queries a row of shard 0 two minutes after {@code fault}. */
+    private int countChunkReadsAfter(Runnable fault) {
+        float[] row = scenario.scripted.dataset.getRow((int) scenario.readShardIds(0)[0]);
+        fault.run();
+        scenario.scripted.client.sleep(Duration.ofMinutes(2));
+        scenario.takeCallCount(CHUNK_READ_METHOD);
+        scenario.requireAnswer(cluster.getNode("coordinator-0"), QueryRequest.createKnn(row, 10));
+        return scenario.takeCallCount(CHUNK_READ_METHOD);
+    }
+}
