@@ -2,7 +2,7 @@
 
 **Status.** Open. No answer was wrong, and the build committed after the load had stopped.
 
-**Symptom.** On [66 one-core workers with 10M rows each](thousand-machines.md), three workers and the leader were killed during a night, under 15 queries a second. That is about a tenth of a
+**Symptom.** On [66 one-core workers with 10M rows each](ten-million-rows-per-worker.md), three workers and the leader were killed during a night, under 15 queries a second. That is about a tenth of a
 worker's core without a fault. Within 25 s, queries saturated all workers. The night took 484 s, of which 138 came after the load had stopped. Measured once, at `275735ba` with two later fixes of the tail.
 
 **Cause.** The first step is shown by the test, and the others by counters and profiles, which do not tell their shares.
