@@ -54,18 +54,18 @@ The test now reverts one zone only.
 
 ## Under the standard load
 
-`benchmarks/measure-upgrade` ran twice, by a tester who had not written the upgrade. Its second program was `system-tests/target/next-program/bin/gngtree`, which `RollingUpgradeIT` leaves behind.
+`benchmarks/measure-upgrade` ran three times, by a tester who had not written the upgrade. Its second program was `system-tests/target/next-program/bin/gngtree`, which `RollingUpgradeIT` leaves behind.
 Three coordinators, six workers with 1 GiB heaps and the load generator shared three cores of a busy machine, with 1M `skewed` rows. Each run upgrades three workers and commits a build,
 then upgrades, reverts and upgrades all zones, and finalizes. A build starts 10 s after the previous one. All figures are measured.
 
-| | At `c2bc9f69`, beside Maven builds on the same cores | At `6d5743c0` |
-|---|---|---|
-| Queries; failed after the client's failover | 49,110; 0 | 42,166; 0 |
-| Answers compared with a scan; different | The check failed | 3,044; 0 |
-| Builds | None failed | 26, all committed |
-| The build with half of the workers on each program | 4.6 s | 8.3 s |
-| The restart of a zone | 46 to 92 s | 27 to 51 s |
-| p50; p99; maximum of the whole run | 31 ms; **22.9 s**; 43.8 s | 15 ms; 681 ms; 4.2 s |
+| | At `c2bc9f69`, beside Maven builds on the same cores | At `6d5743c0` | At `6e001c28`, beside the test suite |
+|---|---|---|---|
+| Queries; failed after the client's failover | 49,110; 0 | 42,166; 0 | 30,804; 0 |
+| Answers compared with a scan; different | The check failed | 3,044; 0 | 2,464; 0 |
+| Builds | None failed | 26, all committed | 26, all committed |
+| The build with half of the workers on each program | 4.6 s | 8.3 s | 4.7 s |
+| The restart of a zone | 46 to 92 s | 27 to 51 s | 28 to 52 s |
+| p50; p99; maximum of the whole run | 31 ms; **22.9 s**; 43.8 s | 15 ms; 681 ms; 4.2 s | 32 ms; 2.3 s; 8.3 s |
 
 During the second run's restarts and builds, the p50 was 30 ms and the p99 1.05 s, against 6 and 44 ms afterwards. The first run's tail comes from one minute in which the load generator itself
 sent up to 9.6 s late; the cause of that stall was not determined. Outside that minute, no 20 s interval had a p99 above 3 s.
