@@ -30,11 +30,11 @@ processor time with six workers and with four. That is why no local run had show
 ## Overload that spreads
 
 On 66 one-core machines with 10M rows each, a night collapsed twice from a few saturated workers. One refused 20,000 searches. Its replicas admitted them up to their own backlog of 4 s, at several times the
-cost, and then refused their own. The builds' threads got under 10% of such a core. **None of these changes has run on separate machines,** and on loopback a substitute is cheap.
+cost, and then refused their own. The builds' threads got under 10% of such a core. **The own gains of these changes on separate machines are unknown,** and on loopback a substitute is cheap.
 
 | Change | Reason |
 |---|---|
-| A replica takes over a refused search only below a backlog of 1 s | It keeps the capacity for its own shards, and the client's backoff sheds the rest. An idle replica still answers, and failover from a dead worker is unchanged |
+| A replica takes over a refused search only below a backlog of 1 s | **Removed again;** `84352a36` has it. It narrowed the promise that a worker refuses at 4 s, and a night with prints on 496 machines collapsed despite it |
 | No second relay repeats a call that the workers have refused | Up to three relays sent the same calls to a whole group |
 | The threads of builds have a reservation of their own, a third of the searches' time | The common quarter counted the compiler, which on that worker took half as much as the searches, and so satisfied it alone |
 

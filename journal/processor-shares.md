@@ -109,7 +109,7 @@ On a single core, builds run at nice 13, and searches beyond their share at 19. 
 | Admission on the receiving node | The limit is the number of requests that the node completed in the last second. Its minimum is 160 divided by the number of nodes, within 4 to 16. It applies once more than half of it has been in use for 2 s, so bursts and failovers pass, and it stays in force while many requests are refused. A request above it is queued, or else gets 503 `overloaded` at once. kNN queries may use a quarter of the limit even while range queries fill it. Batches below 64 queries and larger ones each have a separate limit of this kind, in which each counts once, and at most 128 large ones run at once; the large step and the labels do not count. |
 | Queue on the receiving node | In the first 2 minutes of a backlog, as after a fault or a restart, requests above the limit wait in order. For 2 s after a client has disconnected the newest goes first, because the oldest would time out as well. One gets `overloaded` after 10 s or half of its timeout. It is not queued if the queue is too long for that wait at the limit's rate, if as many clients as the minimum limit have disconnected in this backlog, or if 192 queries or 32 batches already run or wait. |
 | Refusals | Beyond 100 `overloaded` replies a second, a node pauses each refused connection for up to 1 s, its `Retry-After`, before it reads the next request. Clients that repeat at once on their connections thus leave the cores to searches. |
-| Admission on a worker | A search is refused while its class has a backlog of 4 s. The backlog of expensive searches refuses a batch at once, and a single query after 30 ms of work. The caller tries the other replicas within the hedging budget, and then replies 503 `overloaded`. A replica takes over a refused search only below a backlog of 1 s, and no second relay repeats it. |
+| Admission on a worker | A search is refused while its class has a backlog of 4 s. The backlog of expensive searches refuses a batch at once, and a single query after 30 ms of work. The caller tries the other replicas within the hedging budget, and then replies 503 `overloaded`. No second relay repeats a refused search. |
 | Memory | Both nodes reserve a request's memory. Small queries have their own pools, so batches and slow readers do not displace them. A worker runs a large batch in waves of at most 1/32 of its heap. |
 
 The clients retry a refusal until their retry timeout, so their callers see an overload

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
@@ -16,7 +13,6 @@ import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
@@ -32,7 +28,6 @@ class BatchOverloadTest {
     private final ScriptedCluster scripted = scenario.scripted;
     private final List<CompletableFuture<Void>> calls = new ArrayList<>();
     private QueryPlan plan = QueryPlan.DEFAULT;
-    private int probedRowCount = RowFileScenario.ROW_COUNT;
 
     @ParameterizedTest
     @CsvSource({LATENT_SIZE + ", 4000", PRINT_BATCH_SIZE + ", 1000"})
@@ -81,41 +76,6 @@ class BatchOverloadTest {
         assertThat(latentErrors).isEmpty();
     }
 
-    /** All probes are one row, so each batch goes to the first replica of its shard, and after a refusal to the others. */
-    @Test
-    void replicasTakeOverLessThanTheBacklogOfTheWorkerThatRefuses() {
-        Map<String, Integer> openCallCounts = new TreeMap<>();
-        Map<String, Integer> peakCallCounts = new TreeMap<>();
-        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
-            setSearchSlowdown(200);
-            scripted.cluster.getNodes().forEach(node -> node.getMachine().setProcessorBusy(true));
-            scripted.cluster.addListener(new ClusterListener() {
-                @Override
-                public void observeMessage(
-                        SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                    if (method.equals("query.search")) {
-                        String worker = (reply ? source : target).getName();
-                        peakCallCounts.merge(
-                                worker, openCallCounts.merge(worker, reply ? -1 : 1, Integer::sum), Math::max);
-                    }
-                }
-            });
-            probedRowCount = 1;
-            List<SimulatedNode> receivers = scripted.cluster.listNodes(node -> !node.isWorker());
-            for (int index = 0; index < 360; index++) {
-                startBatch(receivers.get(index % receivers.size()), PRINT_BATCH_SIZE, new ArrayList<>());
-                scripted.client.sleep(Duration.ofMillis(5));
-            }
-            calls.forEach(CompletableFuture::join);
-            setSearchSlowdown(1);
-        });
-
-        List<Integer> peaks = peakCallCounts.values().stream()
-                .sorted(Comparator.reverseOrder())
-                .toList();
-        assertThat(peaks.get(1)).as("peaks %s", peaks).isBetween(1, peaks.getFirst() * 2 / 3);
-    }
-
     /** No worker has spare capacity, and a second relay would repeat the calls of a whole group. */
     @Test
     void noOtherRelayRepeatsWhatTheWorkersHaveRefused() {
@@ -143,9 +103,9 @@ class BatchOverloadTest {
 
     private void startBatch(SimulatedNode receiver, int queryCount, List<ApiException> errors) {
         QueryBatchRequest batch = QueryBatchRequest.create(IntStream.range(0, queryCount)
-                .mapToObj(
-                        index -> QueryRequest.createKnn(scripted.dataset.getRow(index * probedRowCount / queryCount), 3)
-                                .withPlan(plan))
+                .mapToObj(index -> QueryRequest.createKnn(
+                                scripted.dataset.getRow(index * RowFileScenario.ROW_COUNT / queryCount), 3)
+                        .withPlan(plan))
                 .toList());
         calls.add(scripted.client.startTask(() -> {
             try {

@@ -19,7 +19,7 @@ public final class SearchCodecs {
     /** Another version may be sent only from a new feature level on. */
     private static final byte FORMAT_VERSION = 1;
 
-    /** Layout: int64 build id, int64 content hash, int64 revision, int64 edit revision, int64 request id, int64 timeout, int32 query count of the batch, uint8 1 after a refusal, the filter, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
+    /** Layout: int64 build id, int64 content hash, int64 revision, int64 edit revision, int64 request id, int64 timeout, int32 query count of the batch, the filter, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
     /** Layout: int64 worker time, the int32 count of deferred parts, each with its int32 query index and its rows as hits, then per shard query: the counts, then the hits, which are empty if the shard query was cancelled. */
@@ -36,7 +36,6 @@ public final class SearchCodecs {
         byte[] filter = request.filter().toBytes();
         ByteBuffer buffer = allocateMessage(6 * Long.BYTES
                 + 2 * Integer.BYTES
-                + 1
                 + filter.length
                 + request.shardQueries().size() * (Double.BYTES + 1)
                 + sumSizes(fields));
@@ -46,8 +45,7 @@ public final class SearchCodecs {
                 .putLong(request.snapshot().editRevision())
                 .putLong(request.requestId())
                 .putLong(request.timeoutNanos())
-                .putInt(request.batchQueryCount())
-                .put((byte) (request.wasRefused() ? 1 : 0));
+                .putInt(request.batchQueryCount());
         putField(buffer, filter);
         for (int index = 0; index < request.shardQueries().size(); index++) {
             ShardQuery shardQuery = request.shardQueries().get(index);
@@ -65,7 +63,6 @@ public final class SearchCodecs {
         long requestId = buffer.getLong();
         long timeoutNanos = buffer.getLong();
         int batchQueryCount = buffer.getInt();
-        boolean wasRefused = buffer.get() != 0;
         RowFilter filter = RowFilter.fromBytes(getField(buffer));
         List<ShardQuery> shardQueries = new ArrayList<>();
         while (buffer.hasRemaining()) {
@@ -74,7 +71,7 @@ public final class SearchCodecs {
             shardQueries.add(new ShardQuery(
                     Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
         }
-        return new SearchRequest(snapshot, requestId, timeoutNanos, filter, batchQueryCount, wasRefused, shardQueries);
+        return new SearchRequest(snapshot, requestId, timeoutNanos, filter, batchQueryCount, shardQueries);
     }
 
     /** A list of indexes is smaller than a bit set, because a worker holds few of a version's shards. */

@@ -11,7 +11,6 @@ import org.gngtree.core.attributes.RowFilter;
  * @param requestId identifies the client's request in {@link SearchMethods#CHECK_PROGRESS}
  * @param timeoutNanos how long the sender still waits; the worker then cancels the shard queries
  * @param batchQueryCount the queries of the client's batch, of which {@code shardQueries} are a part
- * @param wasRefused whether the preferred replica has refused these shard queries
  */
 public record SearchRequest(
         SnapshotKey snapshot,
@@ -19,20 +18,12 @@ public record SearchRequest(
         long timeoutNanos,
         RowFilter filter,
         int batchQueryCount,
-        boolean wasRefused,
         List<ShardQuery> shardQueries) {
     /** The batches of a print have more queries, and a latent of 40 probes has fewer. */
     public static final int LARGE_BATCH_QUERY_COUNT = 64;
 
     public SearchRequest(SnapshotKey snapshot, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {
-        this(
-                snapshot,
-                requestId,
-                timeoutNanos,
-                RowFilter.All.ROWS,
-                shardQueries.size(),
-                /* wasRefused= */ false,
-                shardQueries);
+        this(snapshot, requestId, timeoutNanos, RowFilter.All.ROWS, shardQueries.size(), shardQueries);
     }
 
     public BuildKey getBuild() {

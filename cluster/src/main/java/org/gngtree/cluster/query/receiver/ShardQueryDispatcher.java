@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -69,8 +68,8 @@ final class ShardQueryDispatcher {
     /** Completes when the request is cancelled, or a step of a large batch is refused. The workers then drop its other calls. */
     private final CompletableFuture<Boolean> abandonment = new CompletableFuture<>();
 
-    /** The shards whose search a worker has refused. Replies set them on other threads. */
-    private final Set<Integer> refusedShards = ConcurrentHashMap.newKeySet();
+    /** Whether a worker has refused a call of the current step. Replies set it on other threads. */
+    private volatile boolean hasRefusedShards;
 
     private int minBatchQueryCount;
     private boolean isLargeBatch;
@@ -201,7 +200,7 @@ final class ShardQueryDispatcher {
 
     /** Returns whether a call of the last step was refused. */
     boolean hasRefusedShards() {
-        return !refusedShards.isEmpty();
+        return hasRefusedShards;
     }
 
     /** Returns the rounds of calls so far. */
@@ -298,7 +297,7 @@ final class ShardQueryDispatcher {
         long startNanos = deadline.getElapsedNanos();
         callCount = 0;
         maxWorkerNanos = 0;
-        refusedShards.clear();
+        hasRefusedShards = false;
         deadline.checkNotExpired();
         try {
             scatter.abortOn(deadline.getExpiry()).streamReplies(items, reply -> {
@@ -384,12 +383,11 @@ final class ShardQueryDispatcher {
                         timeoutNanos,
                         filter,
                         Math.max(minBatchQueryCount, shardQueries.size()),
-                        targets.stream().allMatch(target -> refusedShards.contains(target.shard)),
                         sentQueries))
                 .whenComplete((_, error) -> {
                     memory.removeBytes(requestBytes);
                     if (error != null && Tasks.toApiException(error).getCode() == ErrorCode.OVERLOADED) {
-                        targets.forEach(target -> refusedShards.add(target.shard));
+                        hasRefusedShards = true;
                     }
                 })
                 .thenApply(reply -> {

@@ -41,10 +41,10 @@ final class BatchQueue {
     }
 
     /**
-     * Throws {@link ErrorCode#OVERLOADED} if the backlog exceeds {@code limit}. The backlog is the age of the oldest call or, if longer, the time
+     * Throws {@link ErrorCode#OVERLOADED} if the backlog exceeds its limit. The backlog is the age of the oldest call or, if longer, the time
      * that all calls need at the recent rate. That rate includes the running queries, so that it is defined before the first completion.
      */
-    synchronized void checkBacklog(Duration limit) {
+    synchronized void checkBacklog() {
         if (getCallCount() <= FEW_CALL_COUNT || runningCalls.isEmpty()) {
             return;
         }
@@ -52,8 +52,8 @@ final class BatchQueue {
         double remainingNanos =
                 (runningQueryCount + waitingQueryCount) * busyNanos / (completedQueryCount + runningQueryCount);
         long ageNanos = updateNanoTime - runningCalls.getFirst().arrivalNanoTime;
-        if (Math.max((long) remainingNanos, ageNanos) > limit.toNanos()) {
-            throw SearchScheduler.createBacklogError(limit);
+        if (Math.max((long) remainingNanos, ageNanos) > maxBacklog.toNanos()) {
+            throw SearchScheduler.createBacklogError(maxBacklog);
         }
     }
 

@@ -44,12 +44,6 @@ public final class SearchService {
     /** A smaller part of a large batch ends sooner by itself than with a circular scan. */
     private static final int MIN_SHARING_QUERY_COUNT = 8;
 
-    /**
-     * The backlog up to which this worker takes over a search that another has refused. Without the row file it costs several times as much,
-     * so a saturated worker would otherwise saturate its replicas, and those theirs. See journal/busy-workers.md.
-     */
-    private static final Duration MAX_TAKEOVER_BACKLOG = Duration.ofSeconds(1);
-
     private final NodeContext node;
     private final ReplyAdmission admission;
     private final BlobStore store;
@@ -114,14 +108,12 @@ public final class SearchService {
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
         boolean isPartOfLargeBatch =
                 isInteractive && request.batchQueryCount() >= SearchRequest.LARGE_BATCH_QUERY_COUNT;
-        Duration maxBacklog =
-                isInteractive && request.wasRefused() ? MAX_TAKEOVER_BACKLOG : ReplyAdmission.getMaxBacklog(purpose);
         if (isPartOfLargeBatch) {
             // This refuses the few seeds too, so a refused batch has cost little.
-            batchQueue.checkBacklog(maxBacklog);
+            batchQueue.checkBacklog();
         }
         boolean isLargeBatch = isPartOfLargeBatch && request.shardQueries().size() >= MIN_SHARING_QUERY_COUNT;
-
+        Duration maxBacklog = ReplyAdmission.getMaxBacklog(purpose);
         SearchScheduler.Job job = isLargeBatch
                 ? node.searchScheduler().admitBatchJob(maxBacklog)
                 : node.searchScheduler()

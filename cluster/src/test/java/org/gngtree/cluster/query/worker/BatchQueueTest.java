@@ -16,10 +16,9 @@ import org.junit.jupiter.api.Test;
 
 class BatchQueueTest {
     private static final long LIMIT_BYTES = 100;
-    private static final Duration MAX_BACKLOG = Duration.ofSeconds(4);
 
     private final ManualScheduler scheduler = new ManualScheduler();
-    private final BatchQueue queue = new BatchQueue(scheduler, MAX_BACKLOG, LIMIT_BYTES);
+    private final BatchQueue queue = new BatchQueue(scheduler, Duration.ofSeconds(4), LIMIT_BYTES);
 
     @Test
     void refusesOnceTheRecentRatePredictsABacklogOfFourSeconds() {
@@ -95,11 +94,11 @@ class BatchQueueTest {
     }
 
     private void assertAdmits() {
-        assertThatCode(() -> queue.checkBacklog(MAX_BACKLOG)).doesNotThrowAnyException();
+        assertThatCode(queue::checkBacklog).doesNotThrowAnyException();
     }
 
     private void assertRefuses() {
-        assertThatThrownBy(() -> queue.checkBacklog(MAX_BACKLOG))
+        assertThatThrownBy(queue::checkBacklog)
                 .isInstanceOfSatisfying(
                         ApiException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED));
     }
