@@ -52,6 +52,16 @@ On `manifold`, `scan` took 0.3-0.4 s, `partition` 1.2-1.4, `shards` 5.4-5.7 and 
 queries fell into the shorter nights, which flatters their p99. All processes together took about 10,100 ns per row against 11,600-13,000, and on `skewed` 7,600-9,000 against 8,600-10,900.
 Of the 54 network bytes of `skewed`, 47 are replication.
 
+The `skewed` series was repeated in the same way at `8d375f3d`, again without a failed query or a wrong answer. A night gained 2.6 times in the median and 2.1 in the worst runs, but only 1.8 in the
+first pair. A first build gained 1.5 times. The nights are no faster than those above, so the better ratio comes from the slower runs of 0.4.0.
+
+| Build | Release | Seconds | p99 ms | Network B/row | Read B/row | Written B/row |
+|---|---|---|---|---|---|---|
+| Night | 0.5.0 | **8.2, 7.0, 10.4** | 91-110 | 53-57 | 254-270 | 509-512 |
+| | 0.4.0 | 15.0, 21.4, 21.9 | 61-121 | 302-357 | 3,377-3,495 | 735-832 |
+| First | 0.5.0 | 16.3, 14.9, 16.9 | | 300 | 332-390 | 555 |
+| | 0.4.0 | 27.7, 21.6, 24.3 | | 350-362 | 1,877-1,889 | 805-825 |
+
 ## A new seed
 
 `manifold` at `6d0bf72e` against 0.4.0, 16M rows, three alternating runs. The host withheld much processor time in the first, and some in the second. No query failed.
