@@ -1,6 +1,6 @@
 # The limits at 10 billion rows
 
-10 billion rows are about 76,000 chunks and 22,000 shards per version. No such cluster has run. Each limit was sought with a cheap stand-in, on four
+10 billion rows are about 76,000 chunks and 22,000 shards per version. No such cluster has run; [half of it has](ten-million-rows-per-worker.md). Each limit was sought with a cheap stand-in, on four
 cores of a shared machine with a load average of 25 to 80. Every figure is one run, so bytes are reliable, and times only to a factor of two.
 
 ## One worker with 25M rows

@@ -10,6 +10,9 @@ One machine cannot hold these rows, and its workers share one disk, one page cac
 2. **996 workers with 10 billion rows.** Do a first build, a night with prints and `verify` finish on 1,000 nodes, with the answers of a scan? Is R5 met?
    **No more than 500 machines were available,** so the run asks the same of 496 workers with 4.96 billion rows.
 
+**Result.** First builds, `verify`, the comparisons with a scan and a rebuild that loses 5% of the workers and the leader work at 4.96 billion rows. **No night under the standard load finished
+at that size while the load lasted, so R5 is missed.** 10 billion rows of dimension 64 and 1,000 nodes were not run.
+
 All figures are measured once by `benchmarks/measure-cluster`, on `manifold` rows with the defaults and retention 1. A worker has one AMD EPYC core, 4 GiB and 25.6 GB of free disk,
 and its traffic runs through tunnels on that core. Three coordinators have four cores each. **The programs did not alternate.**
 
@@ -58,3 +61,44 @@ The standard load takes a third of the mean worker here, against 9% on 400 worke
 | The kill | A new leader replaced the three holders in one step after 2 s. Searches of their shards moved to replicas without resident codes or row files, and within 25 s all workers were saturated. Clients retried each refusal: about 5,000 queries caused 36,000 failed attempts. The scan got 2 to 7% of each core, and two more holders were replaced as late. The build committed 138 s after the load had stopped |
 
 The last three share one cause, which [K400](K400-replacement-cascade.md) lists as its third loop: **a search costs several times as much on another replica, and a saturated worker starves the build work that all others wait for.**
+
+## 496 workers, 4.96 billion rows
+
+The program is `5f5b6018`, which has the fixes that followed the first run. 0.4.0 did not run here. The cores had AVX-512, and the host withheld 10 to 13% of the mean worker's time. No machine was lost.
+The machines started in 5 minutes, and generated the rows in 99 s.
+
+| Build, in order | Seconds | scan, train, partition, shards, commit | Network B/row | Moved |
+|---|--:|---|--:|--:|
+| First | 260 | 23, 17, 38, 177, 5 | 341 | |
+| Night, standard load and a print every 4 s | **Cancelled after 293.** Eight of about 10,400 shards were done, and 26 prints had failed | 7, 13, 61, the rest | | |
+| Night, standard load | **311, with the load stopped after 190,** when 16% of the shards were done | 7, 16, 43, 238, 6 | 79 | 14% |
+| The same rows without load. 25 workers of one zone and the leader were killed after 99 s, when 95% of the shards were done | 222, with the night's `tree_digest` | 3, 10, 73, 128, 5 | 116 | 16% |
+
+**The nights have no latency figures.** I killed the load generator to save the cluster's time, and it writes its report at the end. Its answers were therefore not compared either.
+
+| Other step | Result |
+|---|---|
+| One print, on the first version; on the second | 11.9, 2.7, 4.1, 2.4, 3.0 and 2.7 s; 3.6, 1.4, 1.3, 1.5 and 1.4 s |
+| 60 prints at once | 69 to 98 s, and five failed. The mean worker was 8 to 12% idle |
+| Scan | All of 15 kNN answers were equal: 6, 5 and 4 on the three versions, the last with 25 workers dead. A scan took 14 to 23 s |
+| `verify` of the first version | Valid, in 255 s. Two workers died at its start, so their shards were checked against rows from the chunks |
+| Disk | The fullest worker used 20.0 GB before the last rebuild, and the mean one 18.1 |
+| Heap | About 18 full collections per worker until then. **Two workers exited with `OutOfMemoryError`,** 5 and 19 s after the cancellation, and 2 and 16 s after `verify` had started. Their live heap rose to 2.1 GB during humongous allocations; the cause is not isolated |
+
+| Mean of all workers | First build | Night, 311 s |
+|---|--:|--:|
+| Sent, read and written bytes per row | 350; 856; 949 | 84; 2,460; 533 |
+| Seconds of the JVM; idle; withheld | 78; 96; 34 | 116; 116; 32 |
+
+### Bottlenecks
+
+| Miss | Bottleneck |
+|---|---|
+| Both nights | [K500](K500-overload-after-a-loss.md), without a loss. The load took about 15% of a worker before. With prints, the sampled workers went from 60% idle to saturated within 20 s of the start of `shards`; without, after 75 s. They then read 80 to 200 MB/s, and the kernel took 35% of the core. One worker's samples show indexes being opened (14%) and rows measured on other workers (9%). Three and four replacements of row files each added a scan on every worker. The trigger is not isolated |
+| R5's 90 s, even without load | The last rebuild had 95% of its shards after 99 s. Over half of that time preceded `shards` |
+| The start of `shards` | No shard ended in the first 35 s of the first build, and hardly any in the first 45 s of the second night. The first build's workers were 60 to 77% idle meanwhile. **The [prefetch of small replies](build-barriers.md) is an untested suspect,** because each builder first calls every source. So are the tunnels, which delay the first packet to a peer above 256 machines. The rebuild without load had no such pause |
+| `partition` | In the second night, the mean worker read for 20 s and then was 68% idle, while one that queries saturated finished |
+| First build: twice the time of 66 workers | That pause, 32 s more in `scan` and `train`, 20 s more in `partition`, and 28 s more of the kernel per worker, at the same bytes sent |
+| The kill: 120 s for the last 5% | The new leader replaced 511 row files after 2 s, and 240 of backlogged holders 57 s later. No shard was reported for about 70 s |
+
+**Wrong guess.** I expected the larger cluster to be spared, because the same load is spread over more workers. But it also has more slow machines, and one is enough.
