@@ -11,7 +11,7 @@ One machine cannot hold these rows, and its workers share one disk, one page cac
    **No more than 500 machines were available,** so the run asks the same of 496 workers with 4.96 billion rows.
 
 **Result.** First builds, `verify`, the comparisons with a scan and a rebuild that loses 5% of the workers and the leader work at 4.96 billion rows. **No night under the standard load finished
-at that size while the load lasted, so R5 is missed.** 10 billion rows of dimension 64 and 1,000 nodes were not run.
+at that size while the load lasted, so R5 is missed.** 10 billion rows of dimension 64 and 1,000 nodes were not run; at dimension 16, a first build of 10 billion took 233 s.
 
 All figures are measured once by `benchmarks/measure-cluster`, on `manifold` rows with the defaults and retention 1. A worker has one AMD EPYC core, 4 GiB and 25.6 GB of free disk,
 and its traffic runs through tunnels on that core. Three coordinators have four cores each. **The programs did not alternate.**
@@ -65,7 +65,7 @@ The last three share one cause, which [K400](K400-replacement-cascade.md) lists 
 ## 496 workers, 4.96 billion rows
 
 The program is `5f5b6018`, which has the fixes that followed the first run. 0.4.0 did not run here. The cores had AVX-512, and the host withheld 10 to 13% of the mean worker's time. No machine was lost.
-The machines started in 5 minutes, and generated the rows in 99 s.
+The machines started in 5 minutes, and generated the rows in 99 s. The run took 372 core-hours.
 
 | Build, in order | Seconds | scan, train, partition, shards, commit | Network B/row | Moved |
 |---|--:|---|--:|--:|
@@ -81,7 +81,7 @@ The machines started in 5 minutes, and generated the rows in 99 s.
 | One print, on the first version; on the second | 11.9, 2.7, 4.1, 2.4, 3.0 and 2.7 s; 3.6, 1.4, 1.3, 1.5 and 1.4 s |
 | 60 prints at once | 69 to 98 s, and five failed. The mean worker was 8 to 12% idle |
 | Scan | All of 15 kNN answers were equal: 6, 5 and 4 on the three versions, the last with 25 workers dead. A scan took 14 to 23 s |
-| `verify` of the first version | Valid, in 255 s. Two workers died at its start, so their shards were checked against rows from the chunks |
+| `verify` of the first version | Valid, in 255 s. Two workers died at its start, and it reported them as unchecked |
 | Disk | The fullest worker used 20.0 GB before the last rebuild, and the mean one 18.1 |
 | Heap | About 18 full collections per worker until then. **Two workers exited with `OutOfMemoryError`,** 5 and 19 s after the cancellation, and 2 and 16 s after `verify` had started. Their live heap rose to 2.1 GB during humongous allocations; the cause is not isolated |
 
@@ -100,5 +100,10 @@ The machines started in 5 minutes, and generated the rows in 99 s.
 | `partition` | In the second night, the mean worker read for 20 s and then was 68% idle, while one that queries saturated finished |
 | First build: twice the time of 66 workers | That pause, 32 s more in `scan` and `train`, 20 s more in `partition`, and 28 s more of the kernel per worker, at the same bytes sent |
 | The kill: 120 s for the last 5% | The new leader replaced 511 row files after 2 s, and 240 of backlogged holders 57 s later. No shard was reported for about 70 s |
+
+### 10 billion rows of dimension 16
+
+The same workers then generated these in 66 s. A first build without load committed after **233 s**: `scan` 25, `train` 17, `partition` 29, `shards` 158 and `commit` 3, with 106 network bytes per row.
+Again no shard ended in the first 30 s or more of `shards`. Apart from the commit's comparison of count and checksum with the input, **this version is unchecked:** the time ended before a scan or `verify`.
 
 **Wrong guess.** I expected the larger cluster to be spared, because the same load is spread over more workers. But it also has more slow machines, and one is enough.
