@@ -58,7 +58,7 @@ The first three runs shared their cores with the test suite, at a load average o
 `local build` and 24 with a restored export. None of 5,288 uses of a revoked token succeeded, and none of 34,090 erased vectors remained.
 
 **Availability was violated six times.** Four scans met [K550](K550-scan-during-compaction.md). Two queries got a broken pipe within 3 ms, on a reused connection to a
-healthy node. Why that connection was closed is unknown; the recorder, unlike the clients, does not retry a query.
+healthy node, each shortly after that node had refused a token. That the refusal closed it is a guess. The recorder, unlike the clients, does not retry a query.
 
 **Falsified histories.** The checkers rejected all 11 falsifications of the third run and all 18 of the fourth. In the first run they missed two of 18, which had changed
 replies that are not compared: the duplicate of a dry run, and a row count between a restore and `recover-deletions`.
@@ -67,7 +67,7 @@ replies that are not compared: the duplicate of a dry run, and a row count betwe
 
 ## Reproduction scripts
 
-The 97 scripts of earlier bugs ran on `c2bc9f69`, except four that need eight cores, and all of them on `73753043`. They showed no regression.
+All 97 scripts of earlier bugs ran on `73753043`, and showed no regression.
 
 | Outcome on `73753043` | Scripts |
 |---|---|
