@@ -29,6 +29,6 @@ Beside eight builds and test runs it took 17 minutes, and at a load average of 4
 | A scheduled build's `submit_time` was 79 s after its due time | The due time follows the median clock, and `submit_time` followed the leader's | Both follow the median |
 | A refused export reported "no open export" | The client repeated the request, and the first attempt had closed the export | The closed export keeps the cause |
 | `tar` failed while copying the sources for the linters | The Python job created its directory meanwhile | The copy omits `clients` |
-| `cluster status` reported running nodes as unresponsive | Probably the command's first TLS handshake exceeded its 3 s | The test waits until both are ready |
+| `cluster status` reported running nodes as unresponsive | Probably the command's first TLS handshake exceeded its 3 s | None. Polling until both were ready made the test easier, and was undone |
 
 The demo under `strace` also missed its 180 s in that run, which is unchanged.

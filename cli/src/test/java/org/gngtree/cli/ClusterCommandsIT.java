@@ -214,10 +214,7 @@ class ClusterCommandsIT {
         assertThat(client.runCommand("dataset", "list", "--json").parseJson()).hasToString("{\"datasets\":[]}");
 
         Files.writeString(clusterDirectory.resolve("admin.token"), "revoked");
-        // On a busy machine, a TLS handshake can exceed the timeout of a status request. A refused token fails at once.
-        Waiting.waitUntil(
-                "both nodes are ready",
-                () -> runClusterCommand("status").findValuesAsString("state").equals(List.of("ready", "ready")));
+        assertThat(runClusterCommand("status").findValuesAsString("state")).containsOnly("ready");
         Files.delete(clusterDirectory.resolve("query.token"));
         launcher.runCommand("cluster", "start", "--directory", clusterDirectory).assertFailure("admin.token");
     }

@@ -30,6 +30,21 @@ class RepeatedImportIT extends ImportFixture {
     }
 
     @Test
+    void permutedDefaultNamesAreRefusedBesideRowsWithoutNames() throws IOException {
+        Path permuted = writeFile("2.jsonl", "{\"1\": 4.5, \"0\": 3.5}\n");
+        Path unnamed = writeFile("1.csv", "1.5,2.5\n");
+        runImport(unnamed, permuted).assertFailure("2.jsonl", "axes have no names");
+        assertRowCount(runImport(unnamed), 1);
+
+        runImport(permuted).assertFailure("2.jsonl", "axes have no names");
+        runImport(writeFile("3.csv", "5.5,6.5\n"), permuted).assertFailure("2.jsonl", "axes have no names");
+        CommandResult.runInProcess("local", "scan", unnamed, "--file", permuted, "--k=1")
+                .assertFailure("axes have no names", "--query-column");
+        assertRowCount(runImport(permuted, "--vector-column=0,1"), 2);
+        assertRowCount(runImport(unnamed, permuted, "--allow-duplicates"), 4);
+    }
+
+    @Test
     void arrayWithoutRowsIsSkipped() throws IOException {
         writeFile("1.csv", "1.5,2.5\n");
         writeEmptyArray();
