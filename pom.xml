@@ -32,7 +32,7 @@
 
   <properties>
     <!-- The release. Raise its minor number for any change of the messages between nodes, and update pyproject.toml. -->
-    <revision>0.5.0</revision>
+    <revision>0.6.0</revision>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>

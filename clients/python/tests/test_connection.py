@@ -297,11 +297,11 @@ def test_waiting_ends_at_the_timeout_or_on_cancellation(cluster, client, new_dat
 def test_upgrade_status_lists_each_node_and_zone(cluster):
     status = cluster.create_client().get_upgrade_status()
 
-    assert status.feature_level == 1
+    assert status.feature_level == 2
     assert {zone.name for zone in status.zones} == {node.zone for node in status.nodes}
     assert all(zone.can_stop == (not zone.obstacles) for zone in status.zones)
-    assert {(node.min_feature_level, node.max_feature_level) for node in status.nodes} == {(1, 1)}
+    assert {(node.min_feature_level, node.max_feature_level) for node in status.nodes} == {(1, 2)}
 
 
 def test_finalize_upgrade_returns_the_feature_level(cluster):
-    assert cluster.create_client().finalize_upgrade() == 1
+    assert cluster.create_client().finalize_upgrade() == 2

@@ -315,7 +315,7 @@ class ClusterCommandsIT {
                         .parseJson()
                         .get("feature_level")
                         .asInt())
-                .isEqualTo(1);
+                .isEqualTo(2);
     }
 
     private void assertVersionsAreManaged(long buildId) throws IOException {

@@ -35,7 +35,7 @@ final class CatalogFormat {
 
     /** The version that is written from each feature level on. */
     private static final NavigableMap<Integer, Integer> VERSIONS_BY_LEVEL =
-            new TreeMap<>(Map.of(FeatureLevels.INITIAL_LEVEL, 6));
+            new TreeMap<>(Map.of(FeatureLevels.INITIAL_LEVEL, 6, FeatureLevels.LEVEL_2, 7));
 
     private static final int LATEST_VERSION = VERSIONS_BY_LEVEL.lastEntry().getValue();
 

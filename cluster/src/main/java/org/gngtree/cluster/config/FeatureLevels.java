@@ -8,10 +8,13 @@ public record FeatureLevels(int min, int max) {
     /** The level of release 0.5.0, and of a catalog that an earlier release wrote. */
     public static final int INITIAL_LEVEL = 1;
 
+    /** The level that release 0.6.0 adds. */
+    public static final int LEVEL_2 = 2;
+
     public static final FeatureLevels INITIAL = new FeatureLevels(INITIAL_LEVEL, INITIAL_LEVEL);
 
     /** The levels of this program. */
-    public static final FeatureLevels SUPPORTED = INITIAL;
+    public static final FeatureLevels SUPPORTED = new FeatureLevels(INITIAL_LEVEL, LEVEL_2);
 
     public boolean containsLevel(int level) {
         return min <= level && level <= max;

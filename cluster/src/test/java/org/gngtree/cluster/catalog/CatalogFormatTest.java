@@ -17,22 +17,23 @@ class CatalogFormatTest {
     private static final LogEntry ENTRY = new LogEntry(1, null, new ImportCommands.AbortImport(7));
 
     @Test
-    void writesVersion6() {
-        assertThat(ENTRY.toBytes()).startsWith(6);
+    void writesTheVersionOfTheFeatureLevel() {
+        assertThat(ENTRY.toBytes(1)).startsWith(6);
+        assertThat(ENTRY.toBytes(2)).startsWith(7);
         assertThat(CatalogFormat.encodeSnapshot(Catalog.EMPTY)).startsWith(6);
     }
 
     @ParameterizedTest
-    @ValueSource(bytes = {2, 3, 4, 5, 6})
+    @ValueSource(bytes = {2, 3, 4, 5, 6, 7})
     void readsSupportedVersion(byte version) {
         assertThat(LogEntry.fromBytes(encodeEntry(version))).isEqualTo(ENTRY);
     }
 
     @ParameterizedTest
-    @ValueSource(bytes = {1, 7})
+    @ValueSource(bytes = {1, 8})
     void refusesOtherVersion(byte version) {
         assertThatThrownBy(() -> LogEntry.fromBytes(encodeEntry(version)))
-                .hasMessageContaining("format version " + version + ", but this release reads versions 2 to 6");
+                .hasMessageContaining("format version " + version + ", but this release reads versions 2 to 7");
     }
 
     @Test

@@ -56,18 +56,18 @@ class RollingUpgradeIT {
             checkServedWithout(firstHalf, mixedBuild);
             replaceProgram("zone-1", listZone("zone-1"), next);
             replaceProgram("zone-2", listZone("zone-2"), next);
-            checkProgram(1, CURRENT_ROW_FILE_VERSION);
+            checkProgram(2, CURRENT_ROW_FILE_VERSION);
 
             // These nodes now read files and log entries that only the next program has written.
             replaceProgram("zone-0", listZone("zone-0"), PREVIOUS);
             assertThat(cli.tryCommand("cluster", "finalize-upgrade").errors())
-                    .contains("feature level 2 is not supported by coordinator-0, worker-0, worker-3;");
+                    .contains("feature level 3 is not supported by coordinator-0, worker-0, worker-3;");
             scenario.awaitWrites();
             replaceProgram("zone-0", listZone("zone-0"), next);
 
             scenario.requireQueries(List.of(), () -> {
                 cli.runCommand("cluster", "finalize-upgrade");
-                checkProgram(2, NextProgram.ROW_FILE_VERSION);
+                checkProgram(3, NextProgram.ROW_FILE_VERSION);
             });
             checkPreviousProgramEnds();
         });
@@ -138,8 +138,8 @@ class RollingUpgradeIT {
             for (NodeProcess node : nodes) {
                 Waiting.waitUntil(node + " to exit", node::hasExitedByItself);
                 assertThat(node.readLog())
-                        .anyMatch(line -> line.startsWith(
-                                "gngtree: " + node + " supports feature level 1, but the cluster has feature level 2"));
+                        .anyMatch(line -> line.startsWith("gngtree: " + node
+                                + " supports feature levels 1 to 2, but the cluster has feature level 3"));
                 node.setProgram(next);
             }
             cluster.startNodes(nodes);

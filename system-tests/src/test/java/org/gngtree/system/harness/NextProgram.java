@@ -20,7 +20,7 @@ import org.gngtree.core.io.DurableFiles;
 import org.gngtree.system.check.FileTrees;
 
 /**
- * Builds a stand-in for the next release by compiling edited copies of a few source files. Its feature level 2 has another
+ * Builds a stand-in for the next release by compiling edited copies of a few source files. Its feature level 3 has another
  * catalog format, a new command, a new field in each call to the leader, and row files of version 3. This release can decode none
  * of them.
  */
@@ -32,33 +32,33 @@ public final class NextProgram {
             List.of(Path.of("../core/src/main/java"), Path.of("../cluster/src/main/java"));
 
     private static final List<Edit> EDITS = List.of(
-            new Edit("FeatureLevels", "SUPPORTED = INITIAL;", "SUPPORTED = new FeatureLevels(1, 2);"),
+            new Edit("FeatureLevels", "new FeatureLevels(INITIAL_LEVEL, LEVEL_2);", "new FeatureLevels(1, 3);"),
             new Edit(
                     "CatalogFormat",
                     "Map.of(FeatureLevels.INITIAL_LEVEL,",
-                    "Map.of(2, 7, FeatureLevels.INITIAL_LEVEL,"),
+                    "Map.of(3, 8, FeatureLevels.INITIAL_LEVEL,"),
             new Edit("Command", "@JsonSubTypes({", "@JsonSubTypes({@JsonSubTypes.Type(Command.Tick.class),"),
             new Edit("Command", "public interface Command {", """
                     public interface Command {
-                        @org.gngtree.cluster.catalog.SinceLevel(2)
+                        @org.gngtree.cluster.catalog.SinceLevel(3)
                         record Tick() implements Command {
                             public long applyTo(CatalogEditor editor) { return 0; }
                         }"""),
             new Edit("Coordinator", "BooleanSupplier isCurrent = leadership::isCurrent;", """
                     BooleanSupplier isCurrent = leadership::isCurrent;
                     tasks.repeatWhile("Ticking", isCurrent, Duration.ofSeconds(1), () -> {
-                        if (leadership.getCatalog().resolveFeatureLevel() >= 2) {
+                        if (leadership.getCatalog().resolveFeatureLevel() >= 3) {
                             leadership.commitCommand(new org.gngtree.cluster.catalog.Command.Tick());
                         }
                     });"""),
             new Edit(
                     "LeaderRequest",
                     "record LeaderRequest<Q>(",
-                    "record LeaderRequest<Q>(@org.gngtree.cluster.catalog.SinceLevel(2) Integer senderLevel, "),
+                    "record LeaderRequest<Q>(@org.gngtree.cluster.catalog.SinceLevel(3) Integer senderLevel, "),
             new Edit(
                     "CatalogClient",
                     "new LeaderRequest<>(",
-                    "new LeaderRequest<>(getCatalog().resolveFeatureLevel() >= 2 ? 2 : null, "),
+                    "new LeaderRequest<>(getCatalog().resolveFeatureLevel() >= 3 ? 3 : null, "),
             new Edit("RowFileFormat", "WITH_IDS(2)", "WITH_IDS(2), NEXT(3)"),
             new Edit(
                     "RowFileFormat",
@@ -72,7 +72,7 @@ public final class NextProgram {
             new Edit(".*", "!= RowFileFormat.WITH_IDS", "== RowFileFormat.WITHOUT_IDS"),
             new Edit("Build", "RowFileFormat resolveRowFileFormat() {", """
                     RowFileFormat resolveRowFileFormat() {
-                        if (featureLevel != null && featureLevel >= 2) { return RowFileFormat.NEXT; }"""));
+                        if (featureLevel != null && featureLevel >= 3) { return RowFileFormat.NEXT; }"""));
 
     private NextProgram() {}
 
