@@ -262,3 +262,18 @@ def test_integer_above_float64_precision_beside_a_float_column_is_refused(new_da
         with pytest.raises(ValueError, match="allow_rounding"):
             new_dataset.import_rows(create_table({"x": [value], "y": [0.5]}), vector_columns=["x", "y"])
     assert new_dataset.import_rows(create_table({"x": [2**60], "y": [0.5]}), vector_columns=["x", "y"]).row_count == 1
+
+
+@pytest.mark.parametrize(
+    ("rows", "vector_columns"),
+    [
+        ({"x": np.array([0.5, 1.5]), "y": np.array([2.5, 3.5])}, ["x", "y"]),
+        ({"x": [0.5, 1.5]}, []),
+        (pd.Series([0.5, 1.5], index=[3, 7]), []),
+    ],
+)
+def test_column_is_not_stored_as_one_row(new_dataset, rows, vector_columns):
+    with pytest.raises(TypeError, match="one row or columns"):
+        new_dataset.import_rows(rows, vector_columns=vector_columns)
+
+    assert new_dataset.import_rows([{"x": 0.5, "y": 1.5}]).row_count == 1

@@ -1,8 +1,11 @@
 """Deletions of rows."""
 
 import datetime
+import io
 from unittest.mock import Mock
 
+import pandas as pd
+import pyarrow as pa
 import pytest
 
 from gngtree import ApiError, Deletion, NotFoundError, Update
@@ -71,3 +74,23 @@ def test_import_replaces_the_rows_of_its_keys(new_dataset):
     assert second.revision == first.revision + 1
     with pytest.raises(ApiError, match="replace_by is 'person'"):
         new_dataset.import_rows([[5.5]], attributes={"case": [2]}, replace_by="person")
+
+
+@pytest.mark.parametrize(
+    ("operand", "message"),
+    [
+        (pd.DataFrame({"person": ["a"]}), "select one column"),
+        (pd.DataFrame({"person": ["a"]}).to_numpy(), "select one column"),
+        (pa.table({"person": ["a"]}), "select one column"),
+        (io.StringIO("a\n"), "is a file"),
+        (iter(()), "exhausted"),
+    ],
+)
+def test_operand_that_does_not_iterate_over_its_values_is_refused(new_dataset, operand, message):
+    new_dataset.import_rows([[0.5], [1.5]], attributes={"person": ["a", "b"]})
+
+    with pytest.raises((TypeError, ValueError), match=message):
+        new_dataset.delete_rows({"person": {"not_in": operand}})
+
+    for values in (pd.Series(["a"]), pa.array(["a"]), iter(["a"]), {"a": 1}.keys()):
+        assert new_dataset.delete_rows({"person": {"not_in": values}}, dry_run=True).deleted_row_count == 1

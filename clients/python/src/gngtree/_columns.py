@@ -61,6 +61,11 @@ def bind_rows(rows: ArrayLike, options: ColumnOptions, find_status: Callable[[],
     status = find_status()
     if not selects_columns and _is_matrix(table, status):
         return BoundRows(check_array("rows", rows, 2))
+    if table.is_single_row:
+        raise TypeError(
+            f"rows is a {type(rows).__name__}, which can hold one row or columns;"
+            " pass a data frame of the columns, or a list around the row"
+        )
 
     names = list(table.names)
     for index, new_name in zip(

@@ -1,6 +1,7 @@
 """Filters on labels and attributes."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from io import IOBase
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,7 @@ Filter = Mapping[str, Any]
 
 
 def encode_filter(conditions: Filter | None) -> Any:
-    """Returns the JSON form of a filter, whose values may be dates and NumPy scalars, in any collection."""
+    """Returns the JSON form of a filter, whose values may be dates and NumPy scalars, in any flat collection."""
     return None if conditions is None else _encode_node(conditions, "filter")
 
 
@@ -20,7 +21,19 @@ def _encode_node(node: object, path: str) -> Any:
         return {str(name): _encode_node(value, f"{path}[{name!r}]") for name, value in node.items()}
     if isinstance(node, bool | np.bool_):
         return bool(node)
-    if isinstance(node, Iterable) and not isinstance(node, str | bytes):
-        values = node.to_pylist() if hasattr(node, "to_pylist") else node
-        return [_encode_node(value, f"{path}[{index}]") for index, value in enumerate(values)]
+    # pandas also exposes columns and elements as attributes, so the type is inspected.
+    if len(getattr(node, "shape", ())) > 1 or hasattr(type(node), "columns"):
+        raise TypeError(f"{path} is a table or a matrix ({type(node).__name__}); select one column")
+    if isinstance(node, Iterable) and not isinstance(node, str | bytes | bytearray):
+        return [_encode_node(value, f"{path}[{index}]") for index, value in enumerate(_list_operands(node, path))]
     return encode_value(node, lambda: path)[1]
+
+
+def _list_operands(node: Iterable[object], path: str) -> list[object]:
+    """Refuses an iterable that would yield other values than its contents, since `not_in` then matches every row."""
+    if isinstance(node, IOBase):
+        raise TypeError(f"{path} is a file, whose lines end with a line break; pass read().splitlines()")
+    values = list(node.to_pylist() if hasattr(node, "to_pylist") else node)
+    if not values and isinstance(node, Iterator):
+        raise ValueError(f"{path} is an iterator without values, which an earlier call may have exhausted; pass a list")
+    return values
