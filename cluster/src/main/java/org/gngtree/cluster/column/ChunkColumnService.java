@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import org.gngtree.api.ApiException;
@@ -93,10 +94,10 @@ public final class ChunkColumnService {
             ColumnFile columns = chunk.labelBlobName() == null ? null : new ColumnFile(source, name);
             ChunkIds ids = columns == null ? ChunkFile.open(source, name).getIds() : columns.getIds();
             FilterTable stored = columns == null ? FilterTable.fromColumns(Map.of(), chunk.rowCount()) : columns;
+            IntToLongFunction idFunction = row -> chunk.firstId() + ids.getOffset(row);
             return new Matches(
-                    filter.selectRows(corrections
-                            .resolveRows(chunk.rowCount(), row -> chunk.firstId() + ids.getOffset(row))
-                            .applyTo(stored)),
+                    filter.selectRows(corrections.applyTo(
+                            stored, idFunction, () -> corrections.selectRows(chunk.rowCount(), idFunction))),
                     ids);
         });
     }

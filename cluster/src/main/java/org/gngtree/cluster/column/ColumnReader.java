@@ -4,8 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gngtree.cluster.catalog.Chunk;
@@ -19,7 +17,6 @@ import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.ColumnSelector;
-import org.gngtree.core.attributes.CorrectedRows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,21 +99,22 @@ final class ColumnReader {
                             replyRows[position] = index;
                         }
                     });
-            CorrectedRows corrected = resolveCorrections(sortedIds);
+            Corrections[] corrections = loadCorrections(sortedIds);
             List<AttributeColumn> values = new ArrayList<>();
             for (ColumnSelector column : columns) {
                 ColumnBuilder builder = new ColumnBuilder(column.type());
                 for (int position = 0; position < sortedIds.length; position++) {
                     ColumnFileStore.ReadReply reply = replies[position];
-                    if (reply == null) {
+                    AttributeColumn corrected = corrections[position].findValue(sortedIds[position], column.key());
+                    if (corrected != null) {
+                        builder.addRow(corrected, 0);
+                    } else if (reply == null) {
                         builder.addNull();
                     } else {
                         builder.addRow(reply.columns().get(values.size()), replyRows[position]);
                     }
                 }
-                values.add(Objects.requireNonNull(corrected
-                        .applyTo(Map.of(column.key(), builder.buildColumn()), sortedIds.length)
-                        .get(column.key())));
+                values.add(builder.buildColumn());
             }
             Piece piece = new Piece(sortedIds, values);
             memory.addBytes(piece.estimateBytes());
@@ -137,15 +135,14 @@ final class ColumnReader {
         return byteCount;
     }
 
-    private CorrectedRows resolveCorrections(long[] sortedIds) {
-        CorrectedRows.Builder corrected = new CorrectedRows.Builder();
+    /** Returns the corrections of the chunk of each of {@code sortedIds}. */
+    private Corrections[] loadCorrections(long[] sortedIds) {
+        Corrections[] corrections = new Corrections[sortedIds.length];
+        Arrays.fill(corrections, Corrections.NONE);
         for (ChunkLocator.IdRange range : sources.chunkFinder.apply(sortedIds)) {
-            Corrections corrections = sources.correctionLoader.apply(range.chunk());
-            for (int index = range.start(); index < range.end(); index++) {
-                corrections.resolveRow(sortedIds[index], index, corrected);
-            }
+            Arrays.fill(corrections, range.start(), range.end(), sources.correctionLoader.apply(range.chunk()));
         }
-        return corrected.buildRows();
+        return corrections;
     }
 
     private List<ColumnFileStore.FileRows> groupByFile(long[] sortedIds) {

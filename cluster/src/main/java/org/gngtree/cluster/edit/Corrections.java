@@ -1,26 +1,35 @@
 package org.gngtree.cluster.edit;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.gngtree.core.attributes.AttributeChecksum;
 import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.AttributeType;
+import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.ColumnSelector;
-import org.gngtree.core.attributes.CorrectedRows;
+import org.gngtree.core.attributes.Condition;
+import org.gngtree.core.attributes.FilterTable;
 import org.gngtree.core.attributes.PayloadDecoder;
 import org.gngtree.core.attributes.PayloadEncoder;
 import org.gngtree.core.data.RowBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Corrections in the order of their commits, of which the last wins in each column. They form a tree whose nodes have the union of their
- * ids, so a row that is not corrected costs one lookup per file, and any other one a logarithmic number. Immutable.
+ * Corrections in the order of their commits, of which the last wins in each column. Each value is stored once, however many rows have it.
+ * They form a tree whose nodes have the union of their ids, so a lookup takes a logarithmic number of steps per file. Immutable.
  */
 public final class Corrections {
     public static final Corrections NONE = new Corrections(null, Map.of(), List.of());
@@ -33,18 +42,35 @@ public final class Corrections {
     private final Map<String, AttributeColumn> values;
     private final List<Corrections> children;
 
+    /** The columns that this subtree corrects, by key. */
+    private final Map<String, AttributeType> types = new HashMap<>();
+
     private Corrections(@Nullable IdSet ids, Map<String, AttributeColumn> values, List<Corrections> children) {
         this.ids = ids;
         this.values = values;
         this.children = children;
+        values.forEach((key, value) -> types.put(key, value.type()));
+        children.forEach(child -> types.putAll(child.types));
     }
 
     static Corrections fromSections(List<EditSection> sections) {
-        List<Corrections> level = sections.stream()
+        return createTree(sections.stream()
                 .flatMap(section -> Stream.ofNullable(section.correction()))
                 .filter(correction -> !correction.pendingIds().isEmpty())
                 .map(correction -> new Corrections(correction.pendingIds(), correction.values(), List.of()))
+                .toList());
+    }
+
+    /** Unites no ids, so it is cheap enough for the few rows of an answer. */
+    static Corrections concatenateAll(List<Corrections> parts) {
+        List<Corrections> children = parts.stream()
+                .flatMap(part -> part.ids == null ? part.children.stream() : Stream.of(part))
                 .toList();
+        return children.size() == 1 ? children.getFirst() : new Corrections(null, Map.of(), children);
+    }
+
+    private static Corrections createTree(List<Corrections> nodes) {
+        List<Corrections> level = nodes;
         while (level.size() > 1) {
             level = level.stream()
                     .gather(Gatherers.windowFixed(FAN_OUT))
@@ -59,47 +85,74 @@ public final class Corrections {
         return concatenateAll(level);
     }
 
-    static Corrections concatenateAll(List<Corrections> parts) {
-        List<Corrections> children =
-                parts.stream().filter(part -> !part.isEmpty()).toList();
-        return children.size() == 1 ? children.getFirst() : new Corrections(null, Map.of(), children);
-    }
-
     public boolean isEmpty() {
-        return values.isEmpty() && children.isEmpty();
+        return types.isEmpty();
     }
 
-    /** Passes the new values of row {@code id} to {@code destination}, as those of its row {@code row}. */
-    public void resolveRow(long id, int row, CorrectedRows.Builder destination) {
-        Map<String, AttributeColumn> found = collectValues(id, null);
-        if (found != null) {
-            found.forEach((key, value) -> destination.setValue(row, key, value));
+    /** Returns the new value of column {@code key} in row {@code id} as a column of one row, or null if no correction sets it. */
+    public @Nullable AttributeColumn findValue(long id, String key) {
+        if ((ids != null && !ids.containsId(id)) || !types.containsKey(key)) {
+            return null;
         }
-    }
-
-    /** Returns the new values for a table of {@code rowCount} rows, whose ids {@code idFunction} returns. */
-    public CorrectedRows resolveRows(int rowCount, IntToLongFunction idFunction) {
-        CorrectedRows.Builder rows = new CorrectedRows.Builder();
-        for (int row = 0; row < rowCount && !isEmpty(); row++) {
-            resolveRow(idFunction.applyAsLong(row), row, rows);
+        AttributeColumn value = values.get(key);
+        for (int index = children.size() - 1; value == null && index >= 0; index--) {
+            value = children.get(index).findValue(id, key);
         }
-        return rows.buildRows();
+        return value;
     }
 
-    /** Returns the {@code columns} of the rows {@code rowIds} with the new values. */
+    /** Returns the corrected ones of {@code rowCount} rows, whose ids {@code idFunction} returns. It takes one lookup per row. */
+    public BitSet selectRows(int rowCount, IntToLongFunction idFunction) {
+        IdSet correctedIds = uniteFiles().ids;
+        return correctedIds == null ? new BitSet() : correctedIds.selectRows(rowCount, idFunction);
+    }
+
+    /**
+     * Returns a view of {@code table} with the new values. A condition is decided anew for the corrected rows, whatever {@code table} has pruned.
+     *
+     * @param rowSupplier returns {@link #selectRows} of the table; it is called only for a condition on a corrected column
+     */
+    public FilterTable applyTo(FilterTable table, IntToLongFunction idFunction, Supplier<BitSet> rowSupplier) {
+        return new FilterTable() {
+            @Override
+            public int countRows() {
+                return table.countRows();
+            }
+
+            @Override
+            public BitSet selectRows(Condition condition) throws IOException {
+                BitSet selected = table.selectRows(condition);
+                if (types.containsKey(condition.getColumn().key())) {
+                    uniteFiles().correctSelection(selected, condition, rowSupplier.get(), idFunction);
+                }
+                return selected;
+            }
+        };
+    }
+
+    /** Returns the {@code columns} of the rows {@code rowIds} with the new values. A column that they lack is null. It copies a value per row. */
     public Map<String, AttributeColumn> correctColumns(Map<String, AttributeColumn> columns, long[] rowIds) {
-        return resolveRows(rowIds.length, row -> rowIds[row]).applyTo(columns, rowIds.length);
+        Corrections tree = uniteFiles();
+        Map<String, AttributeColumn> corrected = new TreeMap<>(columns);
+        types.forEach((key, type) -> {
+            if (Arrays.stream(rowIds).anyMatch(id -> tree.findValue(id, key) != null)) {
+                corrected.put(key, tree.correctColumn(new ColumnSelector(key, type), columns.get(key), rowIds));
+            }
+        });
+        return corrected;
     }
 
     /** Corrects the payloads of {@code rows}, which encode {@code columns}, and returns the change of their {@link AttributeChecksum}. */
     public long correctPayloads(RowBlock rows, List<ColumnSelector> columns) {
-        int[] indexes = resolveRows(rows.getRowCount(), rows::getId).listRows();
+        Corrections tree = uniteFiles();
+        int[] indexes =
+                tree.selectRows(rows.getRowCount(), rows::getId).stream().toArray();
         if (indexes.length == 0) {
             return 0;
         }
         long[] rowIds = Arrays.stream(indexes).mapToLong(rows::getId).toArray();
         Map<String, AttributeColumn> stored = PayloadDecoder.decodeColumns(columns, rows, indexes);
-        Map<String, AttributeColumn> corrected = correctColumns(stored, rowIds);
+        Map<String, AttributeColumn> corrected = tree.correctColumns(stored, rowIds);
         ByteBuffer payloads = new PayloadEncoder(columns, corrected, indexes.length).encodePayloads();
         for (int row : indexes) {
             rows.requirePayloads().readPayloads(row, 1, payloads);
@@ -107,20 +160,36 @@ public final class Corrections {
         return AttributeChecksum.sumColumns(corrected, rowIds) - AttributeChecksum.sumColumns(stored, rowIds);
     }
 
-    /** Returns {@code earlier} with the values of this subtree, or null while no correction has {@code id}. */
-    private @Nullable Map<String, AttributeColumn> collectValues(
-            long id, @Nullable Map<String, AttributeColumn> earlier) {
-        if (ids != null && !ids.containsId(id)) {
-            return earlier;
+    /** Returns the same corrections with a root that has all ids, for lookups of many rows. */
+    public Corrections uniteFiles() {
+        return ids == null ? createTree(children) : this;
+    }
+
+    private void correctSelection(BitSet selected, Condition condition, BitSet rows, IntToLongFunction idFunction) {
+        IdentityHashMap<AttributeColumn, Boolean> decisions = new IdentityHashMap<>();
+        Function<AttributeColumn, Boolean> test =
+                value -> condition.selectValues(value, 1).get(0);
+        rows.stream().forEach(row -> {
+            AttributeColumn value =
+                    findValue(idFunction.applyAsLong(row), condition.getColumn().key());
+            if (value != null) {
+                selected.set(row, decisions.computeIfAbsent(value, test));
+            }
+        });
+    }
+
+    private AttributeColumn correctColumn(ColumnSelector column, @Nullable AttributeColumn stored, long[] rowIds) {
+        ColumnBuilder builder = new ColumnBuilder(column.type());
+        for (int row = 0; row < rowIds.length; row++) {
+            AttributeColumn value = findValue(rowIds[row], column.key());
+            if (value != null) {
+                builder.addRow(value, 0);
+            } else if (stored != null) {
+                builder.addRow(stored, row);
+            } else {
+                builder.addNull();
+            }
         }
-        Map<String, AttributeColumn> found = earlier;
-        if (!values.isEmpty()) {
-            found = found == null ? new HashMap<>() : found;
-            found.putAll(values);
-        }
-        for (int index = 0; index < children.size(); index++) {
-            found = children.get(index).collectValues(id, found);
-        }
-        return found;
+        return builder.buildColumn();
     }
 }

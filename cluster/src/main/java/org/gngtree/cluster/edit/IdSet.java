@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.core.data.Buffers;
@@ -100,6 +102,17 @@ public final class IdSet {
         }
         int index = Arrays.binarySearch(segments, (int) (id / SEGMENT_ID_COUNT));
         return index >= 0 && bitmaps[index].contains((int) id);
+    }
+
+    /** Returns those of {@code rowCount} rows whose ids, which {@code idFunction} returns, are in this set. */
+    BitSet selectRows(int rowCount, IntToLongFunction idFunction) {
+        BitSet rows = new BitSet();
+        for (int row = 0; row < rowCount; row++) {
+            if (containsId(idFunction.applyAsLong(row))) {
+                rows.set(row);
+            }
+        }
+        return rows;
     }
 
     /** Returns whether this set has each id from {@code firstId} to {@code lastId}. */

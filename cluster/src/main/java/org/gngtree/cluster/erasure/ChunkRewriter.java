@@ -8,9 +8,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.ApiException;
@@ -24,6 +22,7 @@ import org.gngtree.cluster.catalog.ChunkCorrection;
 import org.gngtree.cluster.catalog.ChunkDeletion;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.column.CorrectedColumns;
 import org.gngtree.cluster.column.RowCollector;
 import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.edit.EditCache;
@@ -42,9 +41,9 @@ import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnFile;
 import org.gngtree.core.attributes.ColumnSet;
-import org.gngtree.core.attributes.CorrectedRows;
 import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.ChunkFile;
 import org.jspecify.annotations.Nullable;
@@ -142,11 +141,8 @@ public final class ChunkRewriter {
                 return Result.createEmpty(request);
             }
             ChunkIds ids = ChunkIds.fromIds(Arrays.copyOf(rows.getIds(), rows.getRowCount()));
-            NavigableMap<Long, Corrections> corrections = loadMissingCorrections(request);
-            Map<String, AttributeColumn> values = node.scheduler()
-                    .runWork(
-                            Scheduler.WorkClass.BACKGROUND,
-                            () -> resolveRows(corrections, rows).applyTo(collector.buildColumns(), rows.getRowCount()));
+            Map<String, AttributeColumn> values =
+                    node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, collector::buildColumns);
             localFiles.add(writeRows(request, rows, ids, !values.isEmpty()));
             if (!values.isEmpty()) {
                 localFiles.add(writeColumns(request, rows, ColumnSet.fromColumns(values), ids));
@@ -177,26 +173,14 @@ public final class ChunkRewriter {
                 result.rowCounts);
     }
 
-    /** Returns the corrections to fold that the column file of each source lacks, by its first used id. */
-    private NavigableMap<Long, Corrections> loadMissingCorrections(Request request) {
-        Chunk chunk = request.erasable.chunk().selectRevision(request.erasable.revision());
-        NavigableMap<Long, Corrections> corrections = new TreeMap<>();
-        for (Source source : request.sources) {
-            List<ChunkCorrection> missing = chunk.corrections().stream()
-                    .filter(correction -> correction.revision() > source.findFoldedRevision())
-                    .toList();
-            corrections.put(source.firstUsedId, edits.loadCorrections(chunk.withEdits(List.of(), missing)));
-        }
-        return corrections;
-    }
-
-    private static CorrectedRows resolveRows(NavigableMap<Long, Corrections> correctionsByFirstId, RowBlock rows) {
-        CorrectedRows.Builder corrected = new CorrectedRows.Builder();
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            long id = rows.getId(row);
-            correctionsByFirstId.floorEntry(id).getValue().resolveRow(id, row, corrected);
-        }
-        return corrected.buildRows();
+    /** Returns the corrections of {@code erasable} to fold that the column file of {@code source} lacks. */
+    static Corrections loadMissingCorrections(EditCache edits, InputReaders.ErasableChunk erasable, Source source) {
+        Chunk chunk = erasable.chunk().selectRevision(erasable.revision());
+        return edits.loadCorrections(chunk.withEdits(
+                List.of(),
+                chunk.corrections().stream()
+                        .filter(correction -> correction.revision() > source.findFoldedRevision())
+                        .toList()));
     }
 
     private long estimateSourceBytes(Source source) {
@@ -210,6 +194,7 @@ public final class ChunkRewriter {
 
     private void readKeptRows(Request request, Source source, IdSet erasedIds, RowCollector collector) {
         byte[] columnBytes = source.columnFile == null ? null : transfer.loadBytes(source.columnFile);
+        Corrections corrections = loadMissingCorrections(edits, request.erasable, source);
         BlobStore.FileReader<Boolean> reader = bytes -> copyKeptRows(
                 request,
                 source,
@@ -219,6 +204,7 @@ public final class ChunkRewriter {
                         : new ColumnFile(
                                 new ArrayByteSource(columnBytes),
                                 Objects.requireNonNull(source.columnFile).name()),
+                corrections,
                 erasedIds,
                 collector);
         boolean isIntact;
@@ -243,14 +229,12 @@ public final class ChunkRewriter {
             Source source,
             ChunkFile file,
             @Nullable ColumnFile columnFile,
+            Corrections corrections,
             IdSet erasedIds,
             RowCollector collector)
             throws IOException {
         InputReaders.ErasableChunk listed = source.listed;
-        Map<String, AttributeColumn> columns = columnFile == null
-                ? Map.of()
-                : columnFile.readColumns(0, columnFile.countRows()).columns();
-        ChunkIds columnIds = columnFile == null ? file.getIds() : columnFile.getIds();
+        CorrectedColumns columns = new CorrectedColumns(columnFile, source.firstId, corrections);
         long firstId = Math.max(source.firstUsedId, request.boundaryIds[0]);
         long lastId = Math.min(source.lastUsedId, request.findEndId() - 1);
         int blockRowCount = Math.max(1, BLOCK_BYTES / Float.BYTES / file.getDimension());
@@ -267,10 +251,9 @@ public final class ChunkRewriter {
             collector.addRows(
                     rows,
                     keptRows,
-                    columns,
-                    Arrays.stream(keptRows)
-                            .map(row -> columnIds.findRow((int) (rows.getId(row) - source.firstId)))
-                            .toArray());
+                    columns.readValues(
+                            Arrays.stream(keptRows).mapToLong(rows::getId).toArray()),
+                    RowGroups.createRange(0, keptRows.length));
         }
         return contentHash
                 == (listed == null
@@ -312,9 +295,8 @@ public final class ChunkRewriter {
                 int rowCount = node.scheduler()
                         .runWork(
                                 Scheduler.WorkClass.BACKGROUND,
-                                () -> loaded.resolveRows(rows.getRowCount(), rows::getId)
-                                        .listRows()
-                                        .length);
+                                () -> loaded.selectRows(rows.getRowCount(), rows::getId)
+                                        .cardinality());
                 if (rowCount > 0) {
                     later.add(new ChunkCorrection(correction.revision(), correction.editFileName(), rowCount));
                 }

@@ -161,10 +161,13 @@ public final class ExportService {
         Catalog catalog =
                 node.catalogClient().requireCatalog(candidate -> ExportSnapshot.requirePin(candidate, dataset, id));
         Plan plan = plans.get(id);
-        if (plan == null || node.tasks().hasElapsed(plan.keepaliveNanoTime, KEEPALIVE_INTERVAL)) {
+        if (plan == null
+                || !plan.historyId.equals(catalog.findHistoryId())
+                || node.tasks().hasElapsed(plan.keepaliveNanoTime, KEEPALIVE_INTERVAL)) {
             ExportSnapshot snapshot = ExportSnapshot.fromCatalog(catalog, dataset, id);
             boolean hasLabels = snapshot.chunks().stream().anyMatch(Chunk::hasLabels);
             plan = new Plan(
+                    catalog.findHistoryId(),
                     snapshot,
                     ExportPart.Layout.fromSchema(snapshot.schema(), hasLabels),
                     node.scheduler().getNanoTime());
@@ -177,7 +180,7 @@ public final class ExportService {
         return plan;
     }
 
-    private record Plan(ExportSnapshot snapshot, ExportPart.Layout layout, long keepaliveNanoTime) {
+    private record Plan(String historyId, ExportSnapshot snapshot, ExportPart.Layout layout, long keepaliveNanoTime) {
         Chunk requireChunk(int index) {
             if (index < 0 || index >= snapshot.chunks().size()) {
                 throw new ApiException(

@@ -61,6 +61,7 @@ final class TailPlan {
     boolean appliesTo(Snapshot other) {
         return snapshot.dataset().input() == other.dataset().input()
                 && snapshot.catalog().members() == other.catalog().members()
+                && datasetId.historyId().equals(other.catalog().findHistoryId())
                 && snapshot.version().equals(other.version())
                 && snapshot.endRowId() == other.endRowId();
     }

@@ -196,9 +196,8 @@ final class RowFileReader implements PartitionReader {
                 .scheduler()
                 .runWork(
                         Scheduler.WorkClass.BACKGROUND,
-                        () -> corrections
-                                .resolveRows(live.ids.length, index -> live.ids[index])
-                                .listRows());
+                        () -> corrections.selectRows(live.ids.length, index -> live.ids[index]).stream()
+                                .toArray());
         return indexes.length == 0
                 ? 0
                 : loadCorrectedPayloads(

@@ -49,11 +49,15 @@ final class FilterMasks {
             return CompletableFuture.completedFuture(liveRows);
         }
         String digest = request.filter().computeDigest();
+        String historyId = node.getCatalog().findHistoryId();
         Map<ShardIndex, RowMask> masks = new HashMap<>();
         Map<MaskCache.Key, ShardCache.Lease> uncached = new LinkedHashMap<>();
         leases.forEach((shard, lease) -> {
             MaskCache.Key key = new MaskCache.Key(
-                    request.getBuild().getIndexName(shard), request.snapshot().editRevision(), digest);
+                    historyId,
+                    request.getBuild().getIndexName(shard),
+                    request.snapshot().editRevision(),
+                    digest);
             cache.findMask(key)
                     .ifPresentOrElse(mask -> masks.put(lease.getShard(), mask), () -> uncached.put(key, lease));
         });
@@ -93,8 +97,8 @@ final class FilterMasks {
             throw new UncheckedIOException(error);
         }
         return node.scheduler().runWork(Scheduler.WorkClass.MERGE, () -> {
-            RowMask matches =
-                    new RowMask(filter.selectRows(edits.correctedRows().applyTo(attributes)), attributes.countRows());
+            RowMask matches = new RowMask(
+                    filter.selectRows(edits.correctTable(attributes, lease.getShard())), attributes.countRows());
             return liveRows == null ? matches : matches.intersectWith(liveRows);
         });
     }

@@ -77,6 +77,7 @@ final class MaskCache {
             }
             Entry other = oldest.next();
             if (!other.key.filterDigest.equals(entry.key.filterDigest)
+                    || !other.key.historyId.equals(entry.key.historyId)
                     || other.key.editRevision < entry.key.editRevision) {
                 oldest.remove();
                 usedBytes -= other.byteCount;
@@ -98,7 +99,7 @@ final class MaskCache {
     }
 
     /** A digest keeps large operands, and values that are erased later, out of the cache. */
-    record Key(String indexName, long editRevision, String filterDigest) {}
+    record Key(String historyId, String indexName, long editRevision, String filterDigest) {}
 
     private final class Entry {
         private final Key key;
