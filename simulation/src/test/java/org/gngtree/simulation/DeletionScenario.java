@@ -115,6 +115,30 @@ final class DeletionScenario {
         assertThat(sendFile(name, firstId, chunkCount).revision()).isEqualTo(revision);
     }
 
+    /** Imports one chunk without labels and attributes, which the model does not get. */
+    void importPlainFile(String name, int rowCount) {
+        String key = createKey();
+        ImportRequest request = new ImportRequest(DIMENSION, 0, null, Map.of(name, "rows of " + name), false);
+        long importId = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, key))
+                .id();
+        ByteBuffer vectors = Buffers.allocate(rowCount * DIMENSION * Float.BYTES);
+        new SplittableRandom(name.hashCode())
+                .doubles(rowCount * DIMENSION)
+                .forEach(value -> vectors.putFloat((float) value));
+        client.runWithRetries("upload", api -> api.uploadChunk(importId, 0, name, vectors.array()));
+        client.callWithRetries("commit", api -> api.commitImport(importId, 1));
+    }
+
+    /** Gives {@code person} to the rows that have none, without the model. */
+    Update backfillPerson(String person) {
+        String key = createKey();
+        UpdateRequest request = new UpdateRequest(
+                Filter.fromMap(Map.of("person", Map.of("exists", false))),
+                ColumnValues.fromMap(Map.of("person", person)),
+                null);
+        return awaitUpdate(client.callWithRetries("backfill", api -> api.submitUpdate(DATASET, request, key)));
+    }
+
     /** Adds the rows of the next import to the model. */
     void addRows(int chunkCount, IntFunction<String> personFunction) {
         long firstId = model.countRows();

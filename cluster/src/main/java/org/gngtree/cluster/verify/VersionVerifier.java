@@ -24,6 +24,8 @@ import org.gngtree.cluster.catalog.IndexBlobs;
 import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.column.ChunkColumnService;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.CancellableOperations;
 import org.gngtree.cluster.membership.CancellableOperations.Operation;
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rereads a version. Every reachable replica of its index files, input and labels, and every row and cell file, is compared with its checksums; one intact
- * replica of each index file is checked against its rows and the tree's invariants; and the rows of the shards are compared with the input.
+ * replica of each index file is checked against its rows and the tree's invariants; and the rows and attributes of the shards are compared with the corrected input.
  */
 public final class VersionVerifier {
     private static final RpcMethod<FileRequest, FileStates> CHECK_FILES = RpcMethod.define(
@@ -51,6 +53,12 @@ public final class VersionVerifier {
             "verify.shards", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, ShardRequest.class, StringList.class);
     private static final RpcMethod<InputRequest, InputChecksum> SUM_INPUT = RpcMethod.define(
             "verify.input", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, InputRequest.class, InputChecksum.class);
+    private static final RpcMethod<InputRequest, InputChecksum> SUM_ATTRIBUTES = RpcMethod.define(
+            "verify.attributes",
+            RpcMethod.Purpose.CONTROL,
+            RpcMethod.LONG_TIMEOUT,
+            InputRequest.class,
+            InputChecksum.class);
     private static final RpcMethod<Long, Boolean> CANCEL = CancellableOperations.defineCancelMethod("verify.cancel");
     private static final HedgePolicy STRAGGLER_POLICY =
             new HedgePolicy(Duration.ofSeconds(30), 5, RpcMethod.LONG_TIMEOUT);
@@ -74,6 +82,7 @@ public final class VersionVerifier {
         node.rpc().registerHandler(CHECK_FILES, this::checkLocalFiles);
         node.rpc().registerHandler(CHECK_SHARDS, this::checkLocalShards);
         node.rpc().registerHandler(SUM_INPUT, this::sumLocalInput);
+        node.rpc().registerHandler(SUM_ATTRIBUTES, this::sumLocalAttributes);
     }
 
     /** Verifies version {@code number} of {@code datasetName}, or its latest version and the input that this lacks. */
@@ -134,9 +143,19 @@ public final class VersionVerifier {
                             replicaFunction)
                     .abortOn(operation.getCancellation())
                     .streamReplies(indexNames, reply -> problems.addAll(reply.values()));
-            sumInput(operation, input, dataset.dimension(), replicaFunction)
+            sumInput(operation, SUM_INPUT, input, dataset.dimension(), chunk -> replicaFunction.apply(chunk.blobName()))
                     .findMismatch(input, manifest)
                     .ifPresent(problems::add);
+            if (canSumAttributes(catalog, version)) {
+                sumInput(
+                                operation,
+                                SUM_ATTRIBUTES,
+                                input.stream().filter(Chunk::hasValues).toList(),
+                                dataset.dimension(),
+                                chunk -> replicaFunction.apply(ChunkColumnService.getFilteredFileName(chunk)))
+                        .findAttributeMismatch(manifest)
+                        .ifPresent(mismatch -> problems.add(mismatch + "; submit a build"));
+            }
         }
         if (!manifest.getTreeDigest().equals(version.treeDigest())) {
             problems.add("the tree has digest " + manifest.getTreeDigest() + ", but the catalog records "
@@ -238,14 +257,25 @@ public final class VersionVerifier {
                 .toList();
     }
 
+    /** The call changes no state, so it needs only that every program has it, and not that the upgrade is finalized. */
+    private static boolean canSumAttributes(Catalog catalog, Version version) {
+        return catalog.requireBuild(version.buildId()).resolveIndexFormat().hasColumns()
+                && catalog.members().values().stream()
+                        .allMatch(member -> member.resolveFeatureLevels().max() >= FeatureLevels.LEVEL_2);
+    }
+
     private InputChecksum sumInput(
-            Operation operation, List<Chunk> input, int dimension, Function<String, List<String>> replicaFunction) {
+            Operation operation,
+            RpcMethod<InputRequest, InputChecksum> method,
+            List<Chunk> input,
+            int dimension,
+            Function<Chunk, List<String>> replicaFunction) {
         Scatter<Chunk, InputChecksum> scatter = new Scatter<>(
                 (worker, chunks) ->
-                        startCall(operation, worker, SUM_INPUT, new InputRequest(operation.getId(), chunks, dimension)),
+                        startCall(operation, worker, method, new InputRequest(operation.getId(), chunks, dimension)),
                 node.scheduler(),
                 STRAGGLER_POLICY,
-                chunk -> replicaFunction.apply(chunk.blobName()));
+                replicaFunction);
         return scatter.abortOn(operation.getCancellation()).collectReplies(input).stream()
                 .reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
     }
@@ -279,6 +309,14 @@ public final class VersionVerifier {
                                 request.dimension(),
                                 reader -> reader.sumRows(0, chunk.countLiveRows(), _ -> {})))
                 .reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
+    }
+
+    private InputChecksum sumLocalAttributes(InputRequest request) {
+        return new InputChecksum(
+                0,
+                0,
+                mapParallel(request.operationId(), request.chunks(), new AttributeSummer(store, edits)::sumAttributes)
+                        .reduce(0L, Long::sum));
     }
 
     private <I, R> Stream<R> mapParallel(long operationId, List<I> inputs, Function<I, R> function) {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Tasks;
@@ -65,6 +67,7 @@ public final class SourceChooser {
         boolean hasPayloads = chunks.stream().anyMatch(Chunk::hasValues);
         // The column files are in id order, so each row file would need a part of every one of them.
         if (liveRowCount == 0
+                || mayLackCorrections(catalog, source)
                 || SourcePlan.isMostlyLost(rowCount - liveRowCount, rowCount)
                 || (hasPayloads && !source.resolveIndexFormat().hasColumns())) {
             return Optional.empty();
@@ -82,6 +85,15 @@ public final class SourceChooser {
                         lostShards.stream().mapToLong(plan::getRowCount).sum(), rowCount)
                 ? Optional.empty()
                 : Optional.of(new BuildSources(key, manifest, holders, List.of(lostShards)));
+    }
+
+    /** Release 0.5.0 could omit corrected values from an index, and copy that omission. It can take part in any build below level 2. */
+    private static boolean mayLackCorrections(Catalog catalog, Build source) {
+        return Objects.requireNonNullElse(source.featureLevel(), FeatureLevels.INITIAL_LEVEL) < FeatureLevels.LEVEL_2
+                && catalog.requireDataset(source.specification().dataset()).input().edits().edits().stream()
+                        .anyMatch(edit -> edit.corrected() != null
+                                && edit.resolveFirstRevision()
+                                        <= source.specification().resolveRevision());
     }
 
     /** Returns those of {@code shardIndexes} whose holder is down or lacks the row file. A late reply is no evidence, since load can cause it. */

@@ -27,9 +27,10 @@ public final class Workspace {
                         buildId,
                         input.dimension(),
                         input.partitions(),
-                        input.columns().bytesPerRow() == 0
-                                ? List.of()
-                                : input.columns().columns()));
+                        input.partitions().stream()
+                                        .anyMatch(partition -> partition.chunk().hasValues())
+                                ? input.columns().columns()
+                                : List.of()));
         this.input = input;
         this.values = new SharedValues(node);
         this.owners = new PartitionOwners(node, input, values, rowSources);
