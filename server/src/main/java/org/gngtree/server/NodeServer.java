@@ -215,6 +215,7 @@ public final class NodeServer {
                 clusterNode.getTokenAuthority(),
                 new NodeMonitors(
                         clusterNode.getQueryCounters(),
+                        clusterNode.getWorkCounters(),
                         new RequestCounters(),
                         AuditLog.start(directory.getAuditDirectory(), AuditLog.DEFAULT_MAX_FILE_BYTES),
                         clusterNode.getMemoryBudget(),

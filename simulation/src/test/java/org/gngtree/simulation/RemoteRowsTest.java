@@ -266,10 +266,14 @@ class RemoteRowsTest {
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED));
 
         scripted.client.sleep(Duration.ofMillis(100));
-        assertThat(scenario.takeCallCount("rows.measure")).isPositive();
+        assertThat(takeMeasurementCount()).isPositive();
         scripted.client.sleep(Duration.ofSeconds(10));
-        assertThat(scenario.takeCallCount("rows.measure")).isZero();
+        assertThat(takeMeasurementCount()).isZero();
         recovery.run();
+    }
+
+    private int takeMeasurementCount() {
+        return scenario.takeCallCount("rows.measure") + scenario.takeCallCount("rows.measure-large");
     }
 
     private void queryDuringOutage(List<SimulatedNode> victims, boolean hasHeartbeatTimedOut) {

@@ -29,6 +29,7 @@ import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.shard.ShardIndex;
@@ -235,6 +236,13 @@ final class RowFileScenario {
                 .flatMap(node -> node.getMemoryBudget().listUsage().stream())
                 .filter(usage -> usage.poolName().equals(poolName))
                 .mapToLong(MemoryBudget.Usage::reservedBytes)
+                .sum();
+    }
+
+    /** Returns how often {@code event} has occurred on all nodes together. */
+    long sumWorkCounts(WorkCounters.Event event) {
+        return startedNodes.stream()
+                .mapToLong(node -> node.getWorkCounters().getCount(event))
                 .sum();
     }
 

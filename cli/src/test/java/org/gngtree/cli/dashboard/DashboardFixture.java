@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.server.config.NodeAddress;
 import org.gngtree.server.http.ApiLimits;
@@ -49,6 +50,7 @@ abstract class DashboardFixture {
                 null,
                 new NodeMonitors(
                         new QueryCounters("coordinator-0"),
+                        new WorkCounters(),
                         new RequestCounters(),
                         auditLog,
                         new MemoryBudget(scheduler, 1L << 30),

@@ -14,6 +14,7 @@ import org.gngtree.cluster.runtime.ProcessorLoad;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.runtime.WorkCounters;
 
 /** The services that all components of a node share. */
 public record NodeContext(
@@ -25,6 +26,7 @@ public record NodeContext(
         MemoryBudget memory,
         SearchScheduler searchScheduler,
         ProcessorLoad processorLoad,
+        WorkCounters workCounters,
         Rpc rpc,
         CatalogClient catalogClient,
         Peers peers) {
@@ -51,6 +53,7 @@ public record NodeContext(
                 memory,
                 new SearchScheduler(scheduler),
                 new ProcessorLoad(scheduler),
+                new WorkCounters(),
                 rpc,
                 catalogClient,
                 new Peers(scheduler, rpc, catalogClient));

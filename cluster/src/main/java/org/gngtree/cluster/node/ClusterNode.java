@@ -58,6 +58,7 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.cluster.schedule.ClusterClock;
 import org.gngtree.cluster.speed.ThroughputProbe;
 import org.gngtree.cluster.storage.BlobReplicator;
@@ -312,6 +313,10 @@ public final class ClusterNode {
 
     public MemoryBudget getMemoryBudget() {
         return node.memory();
+    }
+
+    public WorkCounters getWorkCounters() {
+        return node.workCounters();
     }
 
     /** Returns the counters in which the server that receives queries records them. */

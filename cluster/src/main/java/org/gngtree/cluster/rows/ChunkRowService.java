@@ -3,6 +3,7 @@ package org.gngtree.cluster.rows;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -79,10 +80,10 @@ public final class ChunkRowService {
 
     private void registerMeasurement(RpcMethod<MeasureRequest, ByteBuffer> method, int maxPartCount) {
         node.rpc().registerAsyncHandler(method, request -> {
-            SearchScheduler.Job job = node.searchScheduler()
-                    .admitJob(
-                            ReplyAdmission.getMaxBacklog(method.purpose()),
-                            method.purpose() != RpcMethod.Purpose.QUERY);
+            Duration maxBacklog = ReplyAdmission.getMaxBacklog(method.purpose());
+            SearchScheduler.Job job = method.purpose() == RpcMethod.Purpose.QUERY
+                    ? node.searchScheduler().admitJob(maxBacklog, /* isLikelyExpensive= */ false)
+                    : node.searchScheduler().admitMeasurementJob(maxBacklog);
             return admission.holdMessage(
                     request.estimateBytes(), () -> new Measurement(request).startParts(job, maxPartCount));
         });

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -24,6 +25,7 @@ import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.search.Query;
 
@@ -31,13 +33,22 @@ import org.gngtree.core.search.Query;
  * Measures or reads the rows of a version by id on the workers that hold its input chunks, with one call per worker and
  * round, failover and hedging. A result is complete, or an error names the chunk that no replica could serve.
  *
+ * <p>A <i>large</i> measurement has more rows than one round, or belongs to a large query. It uses the bulk connections, is hedged only after seconds,
+ * and shares one round per core with the node's other large measurements. See journal/K500-overload-after-a-loss.md.
+ *
  * <p>The methods wait for the network, so they must not run in a unit of work. Thread-safe.
  */
 public final class InputRows {
     /** Shorter than the delay of a search, which would otherwise be repeated and wait for the same worker. */
     private static final HedgePolicy MEASURE_HEDGE = new HedgePolicy(Duration.ofMillis(30), 4, Duration.ofMillis(150));
 
-    /** Bounds the queries in one message. With the limit on ids, a request then has about 512 KiB besides its chunk names. */
+    /** Rows that are not cached take a disk read each, so a round of this size occupies a few workers for a fraction of a second. */
+    private static final int MAX_ROUND_ROW_COUNT = 8192;
+
+    /** About the candidates of one probe. A round with more rows is hedged as late as one with more probes. */
+    private static final int ROWS_PER_PROBE = 64;
+
+    /** Bounds the queries in one message. With the limit on ids, a request then has about 320 KiB besides its chunk names. */
     private static final int MAX_ROUND_QUERY_BYTES = 256 << 10;
 
     /** Bounds the copies of the queries in the calls in flight, which would grow with the number of workers. */
@@ -49,17 +60,24 @@ public final class InputRows {
     private final NodeContext node;
     private final RecentCatalogs recentCatalogs;
     private final WorkerLatencies latencies;
+    private final Semaphore largeRoundPermits;
 
     InputRows(NodeContext node, RecentCatalogs recentCatalogs) {
         this.node = node;
         this.recentCatalogs = recentCatalogs;
         latencies = new WorkerLatencies(node.scheduler(), MEASURE_HEDGE);
+        largeRoundPermits = new Semaphore(node.scheduler().getCoreCount(), /* fair= */ true);
+    }
+
+    /** Returns whether a measurement of {@code rowCount} rows for a query with {@code purpose} is large. */
+    static boolean isLargeMeasurement(RpcMethod.Purpose purpose, int rowCount) {
+        return purpose != RpcMethod.Purpose.QUERY || rowCount > MAX_ROUND_ROW_COUNT;
     }
 
     /**
      * Returns {@link Query#measureRow} of each row of each request.
      *
-     * @param purpose {@code QUERY}, or {@code LARGE_QUERY} for the bulk connections
+     * @param purpose {@code QUERY} or {@code LARGE_QUERY}
      */
     public List<double[]> measureRows(
             BuildKey build, List<Request> requests, RpcMethod.Purpose purpose, Deadline deadline) {
@@ -71,10 +89,17 @@ public final class InputRows {
     public List<double[]> measureRows(
             ChunkLocator locator, List<Request> requests, RpcMethod.Purpose purpose, Deadline deadline) {
         MeasurementBatch batch = new MeasurementBatch(requests);
+        boolean isLarge = isLargeMeasurement(purpose, batch.getRowCount());
         for (int start = 0; start < batch.getRowCount(); ) {
-            MeasurementBatch.Round round = batch.createRound(start, MAX_ROUND_QUERY_BYTES);
-            deadline.checkNotExpired();
-            measureRound(locator, batch, round, purpose == RpcMethod.Purpose.QUERY, deadline);
+            MeasurementBatch.Round round = batch.createRound(start, MAX_ROUND_ROW_COUNT, MAX_ROUND_QUERY_BYTES);
+            if (isLarge) {
+                deadline.runWithDeadline(() -> Tasks.runWithPermit(largeRoundPermits, () -> {
+                    measureRound(locator, batch, round, /* isInteractive= */ false, deadline);
+                    return true;
+                }));
+            } else {
+                measureRound(locator, batch, round, /* isInteractive= */ true, deadline);
+            }
             start += round.ids().ids().length;
         }
         return batch.getMeasurements();
@@ -103,16 +128,18 @@ public final class InputRows {
             MeasurementBatch.Round round,
             boolean isInteractive,
             Deadline deadline) {
+        deadline.checkNotExpired();
         List<ChunkLocator.IdRange> ranges = locator.groupByChunk(round.ids().ids());
-        HedgePolicy hedgePolicy =
-                isInteractive ? latencies.createHedgePolicy(round.queryCount()) : HedgePolicy.LARGE_QUERY;
+        int probeCount = Math.max(round.queryCount(), round.ids().ids().length / ROWS_PER_PROBE);
+        HedgePolicy hedgePolicy = isInteractive ? latencies.createHedgePolicy(probeCount) : HedgePolicy.LARGE_QUERY;
         Scatter<ChunkLocator.IdRange, Reply> scatter =
                 createScatter(locator, round.ids(), ranges, hedgePolicy, (worker, chunks, rowIndexes) -> {
                     ChunkRowService.MeasureRequest request = batch.createRequest(chunks, rowIndexes, deadline);
+                    node.workCounters().addCount(WorkCounters.Event.REMOTE_ROW, rowIndexes.length);
                     return isInteractive
                             ? latencies.timeCall(
                                     worker,
-                                    round.queryCount(),
+                                    probeCount,
                                     () -> node.peers().startCall(worker, ChunkRowService.MEASURE, request))
                             : node.peers().startCall(worker, ChunkRowService.MEASURE_LARGE, request);
                 });
@@ -123,6 +150,7 @@ public final class InputRows {
                     + (long) ranges.size() * ChunkRowService.BYTES_PER_CHUNK
                     + Math.min(MAX_SENT_QUERY_BYTES, (long) ranges.size() * round.queryBytes()));
             scatter.limitSubstitutes(() -> !isInteractive || latencies.tryAcquireHedge())
+                    .reportHedgesTo(() -> node.workCounters().addCount(WorkCounters.Event.MEASUREMENT_HEDGE, 1))
                     .limitConcurrency(MAX_SENT_QUERY_BYTES / round.queryBytes())
                     .abortOn(deadline.getExpiry())
                     .streamReplies(ranges, reply -> batch.acceptReply(reply.rowIndexes, reply.bytes));

@@ -43,11 +43,11 @@ final class MeasurementBatch {
     }
 
     /** Returns the rows from {@code start} that fit one round. {@code maxQueryBytes} must exceed the size of one query. */
-    Round createRound(int start, int maxQueryBytes) {
+    Round createRound(int start, int maxRowCount, int maxQueryBytes) {
         BitSet usedQueries = new BitSet();
         int queryBytes = 0;
         int end = start;
-        for (; end < ids.length && end - start < SortedIds.MAX_ID_COUNT; end++) {
+        for (; end < ids.length && end - start < maxRowCount; end++) {
             int addedBytes = usedQueries.get(queryIndexes[end]) ? 0 : encodedQueries.get(queryIndexes[end]).length;
             if (queryBytes + addedBytes > maxQueryBytes) {
                 break;

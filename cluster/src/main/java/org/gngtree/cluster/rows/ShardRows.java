@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -72,10 +73,18 @@ public final class ShardRows implements CellStore {
                 file -> file.measureRows(request));
     }
 
-    /** Measures {@code requests} in the input chunks. Waits for the network, so it must not run in a unit of work. */
-    public List<double[]> measureRemotely(List<RowRequest> requests) {
+    /** Returns whether {@link #measureRemotely} would be a large measurement of {@link InputRows}, which can take many seconds. */
+    public boolean isLargeMeasurement(List<RowRequest> requests) {
+        return InputRows.isLargeMeasurement(
+                scope.purpose,
+                requests.stream().mapToInt(request -> request.ids().length).sum());
+    }
+
+    /** Measures {@code requests} in the input chunks, or fails once {@code cancellation} completes. Waits for the network, so it must not run in a unit of work. */
+    public List<double[]> measureRemotely(List<RowRequest> requests, CompletableFuture<?> cancellation) {
         Duration timeout = Duration.ofNanos(scope.endNanoTime - scheduler.getNanoTime());
         try (Deadline deadline = new Deadline(scheduler, timeout, ErrorCode.UNAVAILABLE)) {
+            cancellation.thenRun(deadline::cancelRequest);
             return inputRows.measureRows(
                     scope.build,
                     requests.stream()

@@ -56,6 +56,7 @@ public final class Scatter<I, R> {
     private Predicate<ApiException> isFinalRefusal = _ -> false;
 
     private @Nullable ProgressCheck progressCheck;
+    private Runnable hedgeListener = () -> {};
     private Function<String, @Nullable Long> lastDeliveryNanoTimes = _ -> null;
 
     /**
@@ -139,6 +140,12 @@ public final class Scatter<I, R> {
     /** Stops waiting for replies once {@code signal} fails, and throws its error. Returns this scatter. */
     public Scatter<I, R> abortOn(CompletableFuture<?> signal) {
         abortSignal = signal;
+        return this;
+    }
+
+    /** Runs {@code listener} for each call that is hedged. Returns this scatter. */
+    public Scatter<I, R> reportHedgesTo(Runnable listener) {
+        hedgeListener = listener;
         return this;
     }
 
@@ -456,7 +463,7 @@ public final class Scatter<I, R> {
                     continue;
                 }
                 if (stragglers.isSlow(group.node)) {
-                    substituteGroup(group);
+                    hedgeGroup(group);
                     continue;
                 }
                 Long deliveryNanoTime = lastDeliveryNanoTimes.apply(group.node);
@@ -469,9 +476,14 @@ public final class Scatter<I, R> {
                 if ((isOverdue || (mayHedgeEarly && elapsedNanos > delayNanos))
                         && hasFailedProgressCheck(group, nanoTime)
                         && (isOverdue || substituteBudget.getAsBoolean())) {
-                    substituteGroup(group);
+                    hedgeGroup(group);
                 }
             }
+        }
+
+        private void hedgeGroup(Group group) {
+            hedgeListener.run();
+            substituteGroup(group);
         }
 
         /** Starts a check unless one is running or has failed. */

@@ -39,6 +39,7 @@ public final class SearchScheduler {
     private final RunQueue cheapQueue;
     private final RunQueue expensiveQueue;
     private final RunQueue batchQueue;
+    private final RunQueue measurementQueue;
     private final AtomicLong jobCount = new AtomicLong();
 
     public SearchScheduler(Scheduler scheduler) {
@@ -47,6 +48,7 @@ public final class SearchScheduler {
         expensiveQueue = new RunQueue(
                 Scheduler.WorkClass.EXPENSIVE_QUERY, scheduler.getCoreCount() + EXTRA_EXPENSIVE_THREAD_COUNT);
         batchQueue = new RunQueue(Scheduler.WorkClass.BATCH_QUERY, expensiveQueue.threadCount);
+        measurementQueue = new RunQueue(Scheduler.WorkClass.BATCH_QUERY, expensiveQueue.threadCount);
     }
 
     /**
@@ -73,14 +75,23 @@ public final class SearchScheduler {
     public Job admitBatchJob(Duration maxBacklog) {
         batchQueue.checkBacklog(maxBacklog);
         Job job = admitJob(maxBacklog, /* isLikelyExpensive= */ true);
-        job.isBatch = true;
+        job.fixedQueue = batchQueue;
+        return job;
+    }
+
+    /** Like {@link #admitJob}, for a large measurement of input rows. Its steps wait for the disk, so they take no thread of a search. */
+    public Job admitMeasurementJob(Duration maxBacklog) {
+        measurementQueue.checkBacklog(maxBacklog);
+        Job job = admitJob(maxBacklog, /* isLikelyExpensive= */ false);
+        job.isAdmittedAsExpensive = true;
+        job.fixedQueue = measurementQueue;
         return job;
     }
 
     /** Returns a job for the work that large batches share. Its owner limits their backlog. */
     public Job createSharedJob() {
         Job job = new Job(Duration.ZERO, /* isAdmittedAsExpensive= */ true);
-        job.isBatch = true;
+        job.fixedQueue = batchQueue;
         job.isShared = true;
         return job;
     }
@@ -96,10 +107,12 @@ public final class SearchScheduler {
         private final AtomicLong cpuNanos = new AtomicLong();
         private final AtomicInteger waitingRunCount = new AtomicInteger();
         private final Queue<BooleanSupplier> awaitedWork = new ConcurrentLinkedQueue<>();
+        private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
         private volatile boolean isAdmittedAsExpensive;
         private volatile long progressEndNanoTime;
-        private volatile boolean isCancelled;
-        private volatile boolean isBatch;
+
+        /** Null if the processor time selects the queue. */
+        private volatile @Nullable RunQueue fixedQueue;
         /** The past time of shared work does not predict its remaining time, so it adds nothing to the backlog. */
         private volatile boolean isShared;
 
@@ -133,7 +146,12 @@ public final class SearchScheduler {
         }
 
         public boolean isCancelled() {
-            return isCancelled;
+            return cancellation.isDone();
+        }
+
+        /** Returns a future that {@link #cancelSteps} completes. Dependent actions must not block. */
+        public CompletableFuture<Boolean> getCancellation() {
+            return cancellation;
         }
 
         /** Returns whether the job is slow only because of its cost, or waits in a queue that advances. */
@@ -146,16 +164,17 @@ public final class SearchScheduler {
 
         /** Makes each future of {@link #startSteps} fail instead of running another step. */
         public void cancelSteps() {
-            isCancelled = true;
-            for (RunQueue queue : List.of(cheapQueue, expensiveQueue, batchQueue)) {
+            cancellation.complete(true);
+            for (RunQueue queue : List.of(cheapQueue, expensiveQueue, batchQueue, measurementQueue)) {
                 queue.removeRuns(this)
                         .forEach(run -> run.completion.completeExceptionally(RequestContext.createDisconnectError()));
             }
         }
 
         private RunQueue selectQueue() {
-            if (isBatch) {
-                return batchQueue;
+            RunQueue queue = fixedQueue;
+            if (queue != null) {
+                return queue;
             }
             return cpuNanos.get() >= SLICE.toNanos() ? expensiveQueue : cheapQueue;
         }
@@ -191,7 +210,7 @@ public final class SearchScheduler {
             long elapsedNanos;
             long minSliceNanos = SLICE.toNanos();
             do {
-                if (job.isCancelled) {
+                if (job.isCancelled()) {
                     throw RequestContext.createDisconnectError();
                 }
                 hasMoreSteps = step.getAsBoolean();

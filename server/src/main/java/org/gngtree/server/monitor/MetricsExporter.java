@@ -11,6 +11,8 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -21,6 +23,7 @@ import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryStatistics;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.WorkCounters;
 
 /**
  * Renders the metrics of a node in the Prometheus text format.
@@ -44,6 +47,7 @@ public final class MetricsExporter {
             List.of(new JvmMemoryMetrics(), new ProcessorMetrics(), new UptimeMetrics(), new FileDescriptorMetrics())
                     .forEach(binder -> binder.bindTo(registry));
             addRequestMetrics(registry, monitors);
+            addWorkMetrics(registry, monitors.work());
             var gauges = new Gauges(registry);
             monitors.memory().listUsage().forEach(usage -> addMemoryMetrics(gauges, usage));
             NodeStatus node = api.getNodeStatus();
@@ -85,6 +89,35 @@ public final class MetricsExporter {
                 .description("Audit entries that were not written")
                 .register(registry)
                 .increment((double) monitors.auditLog().getDroppedEntryCount());
+    }
+
+    private static void addWorkMetrics(PrometheusMeterRegistry registry, WorkCounters counters) {
+        for (WorkCounters.Event event : WorkCounters.Event.values()) {
+            Counter.Builder builder = switch (event) {
+                case REMOTE_ROW ->
+                    Counter.builder("gngtree.query.remote.rows")
+                            .description(
+                                    "Rows that this node had measured in the input chunks, for lack of a row file");
+                case SEARCH_HEDGE ->
+                    Counter.builder("gngtree.query.search.hedges")
+                            .description("Slow searches that this node repeated on other replicas");
+                case MEASUREMENT_HEDGE ->
+                    Counter.builder("gngtree.query.measurement.hedges")
+                            .description("Slow requests for rows that this node repeated on other replicas");
+                case INDEX_LOAD ->
+                    Counter.builder("gngtree.query.index.loads")
+                            .description("Index files that this node loaded while a request waited");
+            };
+            builder.register(registry).increment((double) counters.getCount(event));
+        }
+        // Micrometer's JvmGcMetrics would count only from the creation of this registry.
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            Counter.builder("jvm.gc.collections")
+                    .description("Garbage collections; those of G1 Old Generation are full ones")
+                    .tag("gc", collector.getName())
+                    .register(registry)
+                    .increment((double) collector.getCollectionCount());
+        }
     }
 
     private static void addMemoryMetrics(Gauges gauges, MemoryBudget.Usage usage) {

@@ -34,6 +34,7 @@ import org.gngtree.api.TokenStatus;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.node.TokenAuthority;
 import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.cluster.system.NodeCredentials;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.server.config.NodeAddress;
@@ -76,6 +77,7 @@ final class ApiFixture implements AutoCloseable {
                 });
         monitors = new NodeMonitors(
                 new QueryCounters("worker-0"),
+                new WorkCounters(),
                 new RequestCounters(),
                 AuditLog.start(auditDirectory, AuditLog.DEFAULT_MAX_FILE_BYTES),
                 new MemoryBudget(scheduler, HEAP_BYTES),

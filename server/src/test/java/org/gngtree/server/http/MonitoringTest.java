@@ -24,6 +24,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.ScheduleStatus;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.cluster.system.NodeKeyManager;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ClusterInitializer;
@@ -97,6 +98,20 @@ class MonitoringTest {
                 .containsPattern("disk_free_bytes\\{.*} \\d")
                 .containsPattern("jvm_memory_used_bytes\\{.*} \\d")
                 .doesNotContain("chosen", "gngtree_builds", "NaN");
+    }
+
+    @Test
+    void exportsTheExtraWorkOfQueries() {
+        fixture.monitors.work().addCount(WorkCounters.Event.REMOTE_ROW, 5000);
+        fixture.monitors.work().addCount(WorkCounters.Event.SEARCH_HEDGE, 2);
+
+        assertThat(sendAs(queryToken, "GET /metrics", "").body())
+                .contains(
+                        "gngtree_query_remote_rows_total 5000.0",
+                        "gngtree_query_search_hedges_total 2.0",
+                        "gngtree_query_measurement_hedges_total 0.0",
+                        "gngtree_query_index_loads_total 0.0")
+                .containsPattern("jvm_gc_collections_total\\{gc=.*} \\d");
     }
 
     @Test

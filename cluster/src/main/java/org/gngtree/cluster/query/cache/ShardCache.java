@@ -25,6 +25,7 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.shard.ShardColumn;
@@ -200,6 +201,7 @@ public final class ShardCache {
             if (preloaded.isPresent()) {
                 return preloaded.get();
             }
+            node.workCounters().addCount(WorkCounters.Event.INDEX_LOAD, 1);
             boolean fits = makeRoom(name);
             Entry entry = loadEntry(name, Scheduler.WorkClass.EXPENSIVE_QUERY);
             if (fits || makeRoomWithoutCodes(entry)) {

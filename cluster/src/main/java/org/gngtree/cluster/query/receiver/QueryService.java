@@ -267,14 +267,15 @@ public final class QueryService {
         return new SnapshotSearch.VersionIndex(
                 router,
                 memory -> new ShardQueryDispatcher(
-                        node,
-                        routes,
-                        snapshot.catalog(),
-                        snapshotKey,
-                        filter,
-                        nextRequestId.getAndIncrement(),
-                        deadline,
-                        memory));
+                                node,
+                                routes,
+                                snapshot.catalog(),
+                                snapshotKey,
+                                filter,
+                                nextRequestId.getAndIncrement(),
+                                deadline,
+                                memory)
+                        .cancelCallsAtEnd());
     }
 
     /** Returns the workers to which this node keeps its connections open. */

@@ -38,6 +38,7 @@ import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.SearchResult;
@@ -65,7 +66,7 @@ final class ShardQueryDispatcher {
     private final RequestMemory memory;
     private final List<Explanation.Step> steps = new ArrayList<>();
 
-    /** Completes when the request is cancelled, or a step of a large batch is refused. The workers then drop its other calls. */
+    /** Completes when the request is cancelled or has ended, or a step of a large batch is refused. The workers then drop its other calls. */
     private final CompletableFuture<Boolean> abandonment = new CompletableFuture<>();
 
     /** Whether a worker has refused a call of the current step. Replies set it on other threads. */
@@ -102,6 +103,15 @@ final class ShardQueryDispatcher {
         this.deadline = deadline;
         this.memory = memory;
         deadline.getCancellation().thenAccept(abandonment::complete);
+    }
+
+    /**
+     * Cancels the calls that still run when the request ends: those that have lost a race, and the siblings of a failed one. A relay must not
+     * do so, because a cancellation ends all calls of the request on a worker. Returns this dispatcher.
+     */
+    ShardQueryDispatcher cancelCallsAtEnd() {
+        deadline.getClosure().thenAccept(abandonment::complete);
+        return this;
     }
 
     /** Declares that the shard queries of this relay are a part of a batch of {@code queryCount}. */
@@ -300,6 +310,7 @@ final class ShardQueryDispatcher {
         hasRefusedShards = false;
         deadline.checkNotExpired();
         try {
+            scatter.reportHedgesTo(() -> node.workCounters().addCount(WorkCounters.Event.SEARCH_HEDGE, 1));
             scatter.abortOn(deadline.getExpiry()).streamReplies(items, reply -> {
                 deadline.checkNotExpired();
                 maxWorkerNanos = Math.max(maxWorkerNanos, reply.workerNanos);

@@ -68,7 +68,7 @@ final class ScanDriver {
             }
             return missingRequests.isEmpty()
                     ? CompletableFuture.completedFuture(results)
-                    : tasks.forkTask(this::measureRemotely).thenCompose(_ -> startScan());
+                    : startRemoteMeasurement().thenCompose(_ -> startScan());
         });
     }
 
@@ -122,13 +122,19 @@ final class ScanDriver {
         return true;
     }
 
-    private boolean measureRemotely() {
-        // These calls are hedged themselves, and another replica would have to make the same ones.
+    private CompletableFuture<Boolean> startRemoteMeasurement() {
+        List<RowRequest> remoteRequests = List.copyOf(missingRequests.values());
+        boolean isLarge = rows.isLargeMeasurement(remoteRequests);
         job.expectProgressWithin(REMOTE_ROUND_TIMEOUT);
-        Iterator<double[]> measured =
-                rows.measureRemotely(List.copyOf(missingRequests.values())).iterator();
-        missingRequests.keySet().forEach(index -> measurements.set(index, measured.next()));
-        missingRequests.clear();
-        return true;
+        CompletableFuture<Boolean> measurement = tasks.forkTask(() -> {
+            Iterator<double[]> measured =
+                    rows.measureRemotely(remoteRequests, job.getCancellation()).iterator();
+            missingRequests.keySet().forEach(index -> measurements.set(index, measured.next()));
+            missingRequests.clear();
+            return true;
+        });
+        // These calls are hedged themselves, and another replica would have to make the same ones.
+        job.expectProgressWhile(() -> isLarge, measurement);
+        return measurement;
     }
 }
