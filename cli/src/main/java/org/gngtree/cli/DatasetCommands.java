@@ -154,9 +154,13 @@ final class DatasetCommands {
     void recoverDeletions(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @ArgGroup(multiplicity = "1") RecoveryChoice choice,
+            @Option(
+                            names = "--accept-missing-rows",
+                            description = "Drop the rows of a lost chunk that no orphaned file has, for good.")
+                    boolean acceptsMissingRows,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            console.printResult(client.recoverDeletions(name, choice.applies, null));
+            console.printResult(client.recoverDeletions(name, choice.applies, acceptsMissingRows, null));
         }
     }
 

@@ -83,8 +83,12 @@ public sealed interface DeletionCalls extends DeletionApi permits GngTreeClient 
     }
 
     @Override
-    default Deletion recoverDeletions(String dataset, boolean apply, @Nullable String idempotencyKey) {
-        ApiCall call = ApiCall.createForDataset("POST", dataset, "/recover-deletions?apply=" + apply);
+    default Deletion recoverDeletions(
+            String dataset, boolean apply, boolean acceptMissingRows, @Nullable String idempotencyKey) {
+        ApiCall call = ApiCall.createForDataset(
+                "POST",
+                dataset,
+                "/recover-deletions?apply=" + apply + (acceptMissingRows ? "&accept_missing_rows=true" : ""));
         return getConnection()
                 .fetchRecord(call.withIdempotencyKey(idempotencyKey).markLongRunning(), Deletion.class);
     }

@@ -181,8 +181,7 @@ public final class NodeServer {
         }
         String endpoint = configuration.getEndpoint(node);
         var clusterNode = new ClusterNode(
-                new NodeDescriptor(
-                        node.name(), node.role(), node.zone(), node.getTransportAddress(), endpoint, node.generation()),
+                describeNode(node),
                 createSettings(),
                 new NodeRuntime(
                         scheduler,
@@ -266,7 +265,20 @@ public final class NodeServer {
                         heapBytes)
                 .withMaintenance(
                         Duration.ofSeconds(configuration.repairDelaySeconds()),
-                        Duration.ofSeconds(configuration.scrubIntervalSeconds()));
+                        Duration.ofSeconds(configuration.scrubIntervalSeconds()))
+                .withConfiguredWorkers(configuration.getNodes(NodeRole.WORKER).stream()
+                        .map(this::describeNode)
+                        .toList());
+    }
+
+    private NodeDescriptor describeNode(NodeConfiguration described) {
+        return new NodeDescriptor(
+                described.name(),
+                described.role(),
+                described.zone(),
+                described.getTransportAddress(),
+                configuration.getEndpoint(described),
+                described.generation());
     }
 
     private RatisOptions createRatisOptions(DataDirectory directory, @Nullable MutualTls transportTls) {

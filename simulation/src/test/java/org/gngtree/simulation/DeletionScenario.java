@@ -497,6 +497,16 @@ final class DeletionScenario {
         scripted.adoptCluster();
     }
 
+    Deletion recoverDeletions(boolean applies) {
+        List<Deletion> results = new ArrayList<>();
+        scripted.convergence.runWithDeadline(
+                "decision",
+                () -> results.add(
+                        client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, applies, "decision"))));
+        client.sleep(Duration.ofSeconds(3));
+        return results.getFirst();
+    }
+
     Runnable isolateNode(String name) {
         return cluster.getNetwork().addPartition((source, target) -> source.equals(name) != target.equals(name));
     }

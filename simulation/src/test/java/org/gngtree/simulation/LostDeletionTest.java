@@ -7,7 +7,6 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 import static org.gngtree.simulation.DeletionScenario.DIMENSION;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +15,6 @@ import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
-import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
@@ -63,8 +61,8 @@ class LostDeletionTest {
             assertThatThrownBy(() -> client.callNode(client.drawNode(), api -> api.getRow(DATASET, 150)))
                     .hasMessageContaining("recover-deletions");
 
-            assertThat(recoverDeletions(applies).deletedRowCount()).isEqualTo(applies ? rowCount : 0);
-            assertThat(recoverDeletions(applies).deletedRowCount())
+            assertThat(scenario.recoverDeletions(applies).deletedRowCount()).isEqualTo(applies ? rowCount : 0);
+            assertThat(scenario.recoverDeletions(applies).deletedRowCount())
                     .as("the repeated request")
                     .isEqualTo(applies ? rowCount : 0);
             assertThat(countHits()).isEqualTo(applies ? 2000 - rowCount : 2000);
@@ -143,7 +141,7 @@ class LostDeletionTest {
             long rowCount = scenario.getStatus().rowCount();
             scenario.forceRecovery(restoreLog, List.of());
 
-            recoverDeletions(true);
+            scenario.recoverDeletions(true);
             scenario.scripted.convergence.waitUntilResolved(
                     "recovery",
                     () -> scenario.getStatus().rowCount() == rowCount
@@ -177,7 +175,7 @@ class LostDeletionTest {
             assertThat(scenario.listEdits()).hasSizeLessThan(16).allMatch(edit -> edit.revision() > backupRevision);
             scenario.forceRecovery(restoreLog, List.of());
 
-            recoverDeletions(applies);
+            scenario.recoverDeletions(applies);
 
             purgeOrphans();
             QueryRequest request = DeletionScenario.createPersonQuery("p0", "p1", "p2", "known", "lost");
@@ -200,7 +198,7 @@ class LostDeletionTest {
             scenario.awaitErasure();
             scenario.forceRecovery(restoreLog, List.of());
 
-            recoverDeletions(true);
+            scenario.recoverDeletions(true);
 
             scenario.scripted.convergence.waitUntilResolved(
                     "recovery", () -> scenario.getStatus().versions().isEmpty() ? null : "version 1 is retained");
@@ -234,7 +232,7 @@ class LostDeletionTest {
             scenario.forceRecovery(restoreLog, List.of());
             client.sleep(Duration.ofMinutes(5));
 
-            recoverDeletions(true);
+            scenario.recoverDeletions(true);
 
             scenario.awaitBuild(scenario.submitBuild());
             assertThat(client.callWithRetries(
@@ -264,7 +262,7 @@ class LostDeletionTest {
                 purgeOrphans();
             }
 
-            recoverDeletions(true);
+            scenario.recoverDeletions(true);
 
             StoredRow row = client.callWithRetries("row", api -> api.getRow(DATASET, 51));
             assertThat(row.attributes()).containsEntry("person", "folded");
@@ -293,7 +291,7 @@ class LostDeletionTest {
             assertThat(scenario.listEdits()).allMatch(edit -> edit.firstRevision() == null);
             scenario.forceRecovery(restoreLog, List.of());
 
-            recoverDeletions(applies);
+            scenario.recoverDeletions(applies);
 
             StoredRow row = client.callWithRetries("row", api -> api.getRow(DATASET, 51));
             assertThat(row.attributes()).containsEntry("person", "second");
@@ -318,7 +316,7 @@ class LostDeletionTest {
             scenario.forceRecovery(restoreLog, List.of());
             scenario.buildVersion();
 
-            recoverDeletions(false);
+            scenario.recoverDeletions(false);
 
             assertThat(scenario.getStatus().versions()).hasSize(3);
             scenario.checkPersons("p1", "listed");
@@ -337,7 +335,7 @@ class LostDeletionTest {
             scenario.updatePerson("first", "second", null);
             scenario.forceRecovery(cluster.backUpLog(), List.of());
 
-            recoverDeletions(true);
+            scenario.recoverDeletions(true);
 
             StoredRow row = client.callWithRetries("row", api -> api.getRow(DATASET, 51));
             assertThat(row.attributes()).containsEntry("person", "second");
@@ -375,7 +373,7 @@ class LostDeletionTest {
                     },
                     List.of());
 
-            recoverDeletions(true);
+            scenario.recoverDeletions(true);
 
             StoredRow row = client.callWithRetries("row", api -> api.getRow(DATASET, 51));
             assertThat(row.attributes()).containsEntry("person", "second");
@@ -396,7 +394,7 @@ class LostDeletionTest {
             long rowCount = scenario.getStatus().rowCount();
             scenario.forceRecovery(cluster.backUpLog(), List.of());
 
-            recoverDeletions(applies);
+            scenario.recoverDeletions(applies);
 
             assertThat(countHits()).isEqualTo(rowCount);
             scenario.checkPersons("p1", "p20", "p38");
@@ -440,7 +438,7 @@ class LostDeletionTest {
                     () -> scenario.findFiles(List.of(CORRECTED_PERSON)).isEmpty() ? null : "pending");
             scenario.forceRecovery(restoreLog, List.of());
 
-            recoverDeletions(true);
+            scenario.recoverDeletions(true);
 
             row.set(client.tryWithRetries("row", ErrorCode.NOT_FOUND, api -> api.getRow(DATASET, chunk.firstId())));
         });
@@ -453,16 +451,6 @@ class LostDeletionTest {
         scenario.deletePersons("p" + (endIndex - 1));
         scenario.scripted.convergence.waitUntilResolved(
                 "merge", () -> scenario.listEdits().size() < 16 ? null : "pending");
-    }
-
-    private Deletion recoverDeletions(boolean applies) {
-        List<Deletion> results = new ArrayList<>();
-        scenario.scripted.convergence.runWithDeadline(
-                "decision",
-                () -> results.add(
-                        client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, applies, "decision"))));
-        client.sleep(Duration.ofSeconds(3));
-        return results.getFirst();
     }
 
     private long countHits() {

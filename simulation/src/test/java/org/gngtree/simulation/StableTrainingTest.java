@@ -219,7 +219,8 @@ class StableTrainingTest {
                 8,
                 Duration.ofSeconds(60),
                 Duration.ofSeconds(60),
-                TrainingVariant.STABLE_MINIATURE);
+                TrainingVariant.STABLE_MINIATURE,
+                List.of());
         return new ClusterShape(3, 5, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
     }
 

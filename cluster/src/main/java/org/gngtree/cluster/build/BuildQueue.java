@@ -27,6 +27,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.repair.InputRepair;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.DiskSpace;
+import org.gngtree.cluster.storage.LostEdits;
 import org.gngtree.cluster.storage.ReplicaHealth;
 import org.gngtree.core.rows.RowFileFormat;
 import org.slf4j.Logger;
@@ -122,7 +123,7 @@ public final class BuildQueue {
     }
 
     private void runBuild(Build build) {
-        if (build.state() == BuildState.QUEUED && !startBuild(build)) {
+        if (awaitsDecision(build) || (build.state() == BuildState.QUEUED && !startBuild(build))) {
             return;
         }
         Catalog catalog = leadership.getCatalog();
@@ -138,6 +139,17 @@ public final class BuildQueue {
             }
             return true;
         });
+    }
+
+    /** Returns whether an uncommitted build waits because its dataset may have {@link LostEdits}, and shows that. */
+    private boolean awaitsDecision(Build build) {
+        Catalog catalog = leadership.getCatalog();
+        Optional<String> reason = new LostEdits(catalog)
+                .findRefusal(catalog, build.specification().dataset())
+                .filter(_ -> build.version() == null)
+                .map(ApiException::getMessage);
+        reason.ifPresent(message -> reportWaitingReason(build.id(), message));
+        return reason.isPresent();
     }
 
     /** Returns false if the build waits for disk space, and shows that. */

@@ -18,6 +18,7 @@ import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.kernel.Hashes;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +183,15 @@ public record Catalog(
         return members.values().stream()
                 .filter(member -> member.descriptor().role() == NodeRole.WORKER)
                 .map(member -> member.descriptor().name())
+                .toList();
+    }
+
+    /** Returns those of {@code configuredWorkers} that a restored or recovered catalog has neither as members nor as removed. */
+    public List<NodeDescriptor> listUnknownWorkers(List<NodeDescriptor> configuredWorkers) {
+        return configuredWorkers.stream()
+                .filter(worker -> findEpoch().clusterId() != null
+                        && !members.containsKey(worker.name())
+                        && !memberChanges.isRevoked(worker))
                 .toList();
     }
 

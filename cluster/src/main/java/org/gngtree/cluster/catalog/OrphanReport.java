@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Collections;
 import java.util.SortedMap;
 import org.gngtree.api.ApiException;
@@ -22,10 +23,17 @@ public record OrphanReport(
     /** Stands for a node that has joined a recovered cluster, until its first report. */
     static final OrphanReport JOINED = new OrphanReport("", 0, 0, 0, Collections.emptySortedMap());
 
-    /** Throws if {@code name} is a worker whose removal may lose orphaned files. */
+    /** Returns whether this is {@link #JOINED}. */
+    @JsonIgnore
+    public boolean isPlaceholder() {
+        return historyId.isEmpty();
+    }
+
+    /** Throws if {@code name} is a worker, which need not be a member, whose removal may lose orphaned files. */
     public static void checkRemoval(Catalog catalog, String name) {
+        Member member = catalog.members().get(name);
         if (catalog.findHistoryId().isEmpty()
-                || catalog.requireMember(name).descriptor().role() != NodeRole.WORKER) {
+                || (member != null && member.descriptor().role() != NodeRole.WORKER)) {
             return;
         }
         OrphanReport report = catalog.orphanReports().get(name);

@@ -3,12 +3,12 @@ package org.gngtree.cluster.catalog;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The input files whose rows or labels a file on a worker's disk duplicates. Files with equal origins duplicate the same ones. */
+/** The input files whose contents a file on a worker's disk duplicates. Files with equal origins duplicate the same ones. */
 public sealed interface RowOrigin {
     /** Returns the origin of the file {@code name}, which {@code catalog} need not list. */
     static RowOrigin fromFileName(Catalog catalog, String name) {
         return switch (BlobKind.fromName(name)) {
-            case CHUNK, LABELS -> new InputBlob(name);
+            case CHUNK, LABELS, EDIT, CODEBOOKS -> new InputBlob(name);
             case PARTIAL -> new InputBlob(BlobNames.getCompleteName(name));
             case ROWS, SHARD -> {
                 long buildId = BlobNames.getOwnerId(name);
@@ -18,7 +18,7 @@ public sealed interface RowOrigin {
                                 .equals(BlobNames.getSiblingName(name, BlobKind.ROWS));
                 yield isKnownBuild ? new BuildInput(buildId) : new UnknownBuild(buildId);
             }
-            case EDIT, INDEX, CELLS, CODEBOOKS, MANIFEST, CHECKPOINT -> new None();
+            case INDEX, CELLS, MANIFEST, CHECKPOINT -> new None();
         };
     }
 
@@ -29,7 +29,7 @@ public sealed interface RowOrigin {
         return dataset.input().listChunks(buildId).stream().map(Chunk::blobName);
     }
 
-    /** One chunk or label file. */
+    /** One file that nothing else can restore: a chunk, a label file, an edit file or a codebook file. */
     record InputBlob(String name) implements RowOrigin {
         @Override
         public List<String> listInputNames(Catalog catalog) {
@@ -59,7 +59,7 @@ public sealed interface RowOrigin {
         }
     }
 
-    /** The origin of a file without rows. */
+    /** The origin of a file that can be computed again. */
     record None() implements RowOrigin {
         @Override
         public List<String> listInputNames(Catalog catalog) {

@@ -19,6 +19,7 @@ import org.gngtree.core.gng.TrainingVariant;
  * @param repairDelay how long a worker is unresponsive before its replicas are recreated elsewhere
  * @param scrubInterval the pause between two checks of all local files
  * @param trainingVariant that of the builds which this node starts as the leader. No configuration sets it; tests do
+ * @param configuredWorkers those of cluster.json, which a restored catalog may lack
  */
 public record ClusterSettings(
         List<String> coordinatorAddresses,
@@ -31,7 +32,8 @@ public record ClusterSettings(
 
         Duration repairDelay,
         Duration scrubInterval,
-        TrainingVariant trainingVariant) {
+        TrainingVariant trainingVariant,
+        List<NodeDescriptor> configuredWorkers) {
 
     /** So many labels of the maximum size fit one request. */
     private static final int MAX_LABELLED_ROW_COUNT = 32_000;
@@ -57,7 +59,8 @@ public record ClusterSettings(
                 reduceFanOut,
                 repairDelay,
                 scrubInterval,
-                TrainingVariant.STABLE);
+                TrainingVariant.STABLE,
+                List.of());
     }
 
     /** Returns the production settings. */
@@ -99,7 +102,23 @@ public record ClusterSettings(
                 reduceFanOut,
                 repairDelay,
                 scrubInterval,
-                variant);
+                variant,
+                configuredWorkers);
+    }
+
+    public ClusterSettings withConfiguredWorkers(List<NodeDescriptor> workers) {
+        return new ClusterSettings(
+                coordinatorAddresses,
+                initialWorkerCount,
+                memoryBytes,
+                maxChunkBytes,
+                maxSubtreeBytes,
+                transferBytes,
+                reduceFanOut,
+                repairDelay,
+                scrubInterval,
+                trainingVariant,
+                workers);
     }
 
     /** Returns a copy with other repair and scrub timing. */
@@ -114,6 +133,7 @@ public record ClusterSettings(
                 reduceFanOut,
                 newRepairDelay,
                 newScrubInterval,
-                trainingVariant);
+                trainingVariant,
+                configuredWorkers);
     }
 }

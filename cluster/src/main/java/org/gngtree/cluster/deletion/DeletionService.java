@@ -1,7 +1,9 @@
 package org.gngtree.cluster.deletion;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.Filter;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -48,8 +50,11 @@ public final class DeletionService {
     }
 
     /** Ends the refusal of reads that {@link LostEdits} cause. A node refuses them until it has the new edits, so that needs no wait. */
-    public Deletion recoverDeletions(String dataset, boolean applies, String key, ClientRequest request) {
-        Catalog catalog = catalogClient.readLatest();
+    public Deletion recoverDeletions(
+            String dataset, boolean applies, boolean acceptsMissingRows, String key, ClientRequest request) {
+        catalogClient.readLatest();
+        LostEdits.awaitReports(node, dataset, LostEdits::new);
+        Catalog catalog = node.getCatalog();
         OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, catalog.requireDataset(dataset));
         List<String> names = orphaned.listNames(BlobKind.EDIT).stream()
                 .filter(name -> LostEdits.awaitsDecision(catalog, name))
@@ -64,18 +69,23 @@ public final class DeletionService {
         }
         List<EditSection> lostSections =
                 new EditRecovery(node, committer).restoreListedEdits(dataset, orphaned.loadFiles(names));
-        new ChunkRecovery(node, orphans, committer.edits).recoverFoldedChunks(dataset);
+        Optional<ApiException> missingRows =
+                new ChunkRecovery(node, orphans, committer.edits).recoverChunks(dataset, acceptsMissingRows);
         if (applies && (isRepetition || !names.isEmpty())) {
             revision = committer.commitEdit(
                     dataset,
                     key,
                     request,
-                    createPlanner(dataset, RowSelector.fromIds(EditFile.uniteDeletedIds(lostSections))));
+                    latest -> EditCommitter.Plan.createDeletion(
+                            committer.findMatches(latest, dataset, EditFile.uniteDeletedIds(lostSections))));
             rowCount = committer.countRows(node.getCatalog(), dataset, revision, false);
             new EditRecovery(node, committer).repeatCorrections(dataset, lostSections, key, request);
         }
         catalogClient.submitCommand(new EditCommands.ResolveLostEdits(
                 dataset, catalog.computeDatasetKey(dataset), catalog.findEpoch().computeIdFloor()));
+        if (missingRows.isPresent()) {
+            throw missingRows.get();
+        }
         return new Deletion(dataset, revision, rowCount, Deletion.State.COMPLETE);
     }
 

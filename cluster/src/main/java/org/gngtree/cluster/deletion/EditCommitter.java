@@ -26,6 +26,7 @@ import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.LostEdits;
 
 /** Turns selected rows into a replicated edit file and a command. Thread-safe. */
 public final class EditCommitter {
@@ -124,7 +125,18 @@ public final class EditCommitter {
         return revision;
     }
 
+    /** Throws while {@code dataset} may lack a correction, because {@code selector} would match the old values. */
     List<RowMatcher.LiveMatch> findMatches(Catalog catalog, String dataset, RowSelector selector) {
+        new LostEdits(catalog).checkReadable(catalog, dataset);
+        return sumMatches(catalog, dataset, selector);
+    }
+
+    /** Like {@link #findMatches}, for rows that are selected by id. */
+    List<RowMatcher.LiveMatch> findMatches(Catalog catalog, String dataset, IdSet ids) {
+        return sumMatches(catalog, dataset, RowSelector.fromIds(ids));
+    }
+
+    private List<RowMatcher.LiveMatch> sumMatches(Catalog catalog, String dataset, RowSelector selector) {
         Dataset current = catalog.requireDataset(dataset);
         return matcher.sumRows(
                 catalog,

@@ -5,12 +5,18 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
@@ -29,18 +35,27 @@ import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.orphan.OrphanedEdits;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.InputCheck;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds, among the orphaned files, what a lost compaction or merge has left of the chunks that a restored catalog still lists. */
 public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache edits) {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkRecovery.class);
+
     /** The leader can replace the same chunks concurrently, which fails a batch. */
     private static final int MAX_FAILURE_COUNT = 3;
 
     /**
      * Replaces each chunk of dataset {@code name} into whose successor the lost history has folded a correction that the listed edits lack,
      * even if the files of the chunk are intact. Throws a retryable error unless all are replaced.
+     *
+     * <p>A lost chunk of which the successors lack rows that no known edit has deleted is replaced only if {@code acceptsMissingRows}.
+     * Otherwise the result names those rows. It is thrown if such a chunk has a folded correction.
      */
-    public void recoverFoldedChunks(String name) {
+    public Optional<ApiException> recoverChunks(String name, boolean acceptsMissingRows) {
         ChunkReplacer replacer =
                 new ChunkReplacer(node, node::getCatalog, node.catalogClient()::submitCommand, _ -> {});
         for (int failureCount = 0; failureCount < MAX_FAILURE_COUNT; ) {
@@ -48,43 +63,117 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             Dataset dataset = catalog.requireDataset(name);
             OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
             List<Successor> successors = listSuccessors(orphaned);
-            Map<String, IdSet> valuelessIdsByName = new HashMap<>();
-            List<Chunk> chunks = dataset.input().files().stream()
-                    .flatMap(file -> file.chunks().stream())
-                    .filter(chunk -> selectRanges(successors, chunk).stream()
-                            .anyMatch(range -> lacksCorrection(
-                                    dataset, chunk, range.successor.foldedRevision, valuelessIdsByName)))
-                    .limit(ChunkReplacer.countBatchChunks(catalog))
-                    .toList();
-            if (chunks.isEmpty()) {
-                return;
+            if (successors.isEmpty()) {
+                return Optional.empty();
             }
             IdSet deletedIds = loadDeletedIds(orphaned, dataset);
-            List<ChunkReplacer.Task> tasks = chunks.stream()
-                    .map(chunk ->
-                            fillGaps(catalog, createTask(chunk, findSources(orphaned, successors, chunk)), deletedIds))
+            Map<String, IdSet> valuelessIdsByName = new HashMap<>();
+            Set<Chunk> foldedChunks = new LinkedHashSet<>();
+            Map<Chunk, List<Gap>> gapsByChunk = new LinkedHashMap<>();
+            dataset.input().files().stream()
+                    .flatMap(file -> file.chunks().stream())
+                    .forEach(chunk -> {
+                        Collection<Range> ranges = selectRanges(successors, chunk);
+                        if (ranges.stream()
+                                .anyMatch(range -> lacksCorrection(
+                                        dataset, chunk, range.successor.foldedRevision, valuelessIdsByName))) {
+                            foldedChunks.add(chunk);
+                        }
+                        if (!ranges.isEmpty()) {
+                            gapsByChunk.put(chunk, listGaps(chunk, ranges, deletedIds));
+                        }
+                    });
+            gapsByChunk.values().removeIf(List::isEmpty);
+            List<Chunk> incompleteChunks = selectLostChunks(List.copyOf(gapsByChunk.keySet()));
+            Optional<ApiException> refusal = incompleteChunks.stream()
+                    .filter(_ -> !acceptsMissingRows)
+                    .findFirst()
+                    .map(chunk -> new ApiException(
+                            ErrorCode.CONFLICT,
+                            describeGaps(name, chunk, Objects.requireNonNull(gapsByChunk.get(chunk)))));
+            if (refusal.isPresent() && incompleteChunks.stream().anyMatch(foldedChunks::contains)) {
+                throw refusal.get();
+            }
+            List<ChunkReplacer.Task> tasks = Stream.concat(
+                            foldedChunks.stream(), incompleteChunks.stream().filter(_ -> acceptsMissingRows))
+                    .distinct()
+                    .limit(ChunkReplacer.countBatchChunks(catalog))
+                    .map(chunk -> fillGaps(
+                            catalog,
+                            createTask(chunk, findSources(orphaned, successors, chunk)),
+                            incompleteChunks.contains(chunk) ? List.of() : gapsByChunk.getOrDefault(chunk, List.of())))
                     .toList();
+            if (tasks.isEmpty()) {
+                return refusal;
+            }
             failureCount = replacer.replaceChunks(dataset, tasks, true) ? 0 : failureCount + 1;
         }
         throw new ApiException(
                 ErrorCode.UNAVAILABLE,
-                "the workers have not recovered the corrected chunks of dataset '" + name
+                "the workers have not recovered the chunks of dataset '" + name
                         + "' from the orphaned files; repeat the request");
     }
 
-    /** Returns a task for each of {@code lostChunks} that has an orphaned successor, or whose ids are all deleted. */
+    /** Returns a task for each of {@code lostChunks} of which an orphaned successor or a known deletion accounts for every id. */
     List<ChunkReplacer.Task> planTasks(Catalog catalog, Dataset dataset, List<Chunk> lostChunks) {
         OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
         IdSet deletedIds = loadDeletedIds(orphaned, dataset);
         List<Successor> successors = listSuccessors(orphaned);
         List<ChunkReplacer.Task> tasks = new ArrayList<>();
         for (Chunk chunk : lostChunks) {
-            List<ChunkRewriter.Source> sources = findSources(orphaned, successors, chunk);
-            if (!sources.isEmpty() || deletedIds.containsRange(chunk.firstId(), chunk.getLastId())) {
-                tasks.add(createTask(chunk, sources));
+            Collection<Range> ranges = selectRanges(successors, chunk);
+            List<Gap> gaps = listGaps(chunk, ranges, deletedIds);
+            if (gaps.isEmpty()) {
+                tasks.add(createTask(chunk, findSources(orphaned, successors, chunk)));
+            } else if (!ranges.isEmpty()) {
+                LOG.warn(describeGaps(dataset.name(), chunk, gaps));
             }
         }
         return tasks;
+    }
+
+    /** Returns the id ranges of {@code chunk} that none of the ascending {@code ranges} spans, unless all their ids are deleted. */
+    private static List<Gap> listGaps(Chunk chunk, Collection<Range> ranges, IdSet deletedIds) {
+        List<Gap> gaps = new ArrayList<>();
+        long nextId = chunk.firstId();
+        for (Range range : ranges) {
+            gaps.add(new Gap(nextId, range.firstId - 1));
+            nextId = range.lastId + 1;
+        }
+        gaps.add(new Gap(nextId, chunk.getLastId()));
+        gaps.removeIf(gap -> deletedIds.containsRange(gap.firstId, gap.lastId));
+        return gaps;
+    }
+
+    private static String describeGaps(String dataset, Chunk chunk, List<Gap> gaps) {
+        return "input file " + chunk.blobName() + " of dataset '" + dataset
+                + "' is lost, and its orphaned successors lack the ids "
+                + gaps.stream().map(gap -> gap.firstId + " to " + gap.lastId).collect(Collectors.joining(", "))
+                + "; start and adopt all workers or, if these rows were removed since the backup, repeat 'gngtree dataset recover-deletions "
+                + dataset + "' with --accept-missing-rows (accept_missing_rows=true)";
+    }
+
+    /** Returns those of {@code chunks} whose rows or columns the leader finds neither intact nor restorable. */
+    private List<Chunk> selectLostChunks(List<Chunk> chunks) {
+        if (chunks.isEmpty()) {
+            return List.of();
+        }
+        List<String> names =
+                chunks.stream().flatMap(chunk -> chunk.listBlobNames().stream()).toList();
+        InputCheck.Reply reply =
+                node.catalogClient().callLeader(InputCheck.METHOD, new InputCheck(node.getName(), names));
+        Catalog catalog = node.catalogClient().awaitRevision(reply.revision());
+        return chunks.stream()
+                .filter(chunk -> reply.missingRows().containsKey(chunk.blobName()) || isColumnFileLost(catalog, chunk))
+                .toList();
+    }
+
+    private boolean isColumnFileLost(Catalog catalog, Chunk chunk) {
+        Blob file = chunk.labelBlobName() == null ? null : catalog.blobs().get(chunk.labelBlobName());
+        return file != null
+                && file.replicas().stream().noneMatch(node.catalogClient()::hasHeartbeatTimedOut)
+                && !Tasks.tryAction(
+                        "Reading " + file.name(), () -> ChunkRewriter.describeFile(node, file.name(), file.replicas()));
     }
 
     /** Returns whether neither {@code chunk} nor the listed edit files have the values of a correction up to {@code foldedRevision}. */
@@ -123,25 +212,16 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
         return new ChunkReplacer.Task(new InputReaders.ErasableChunk(chunk, foldedRevision), sources);
     }
 
-    /** Adds the files of the chunk itself as the source of each id range that has no successor and is not deleted. */
-    private static ChunkReplacer.Task fillGaps(Catalog catalog, ChunkReplacer.Task task, IdSet deletedIds) {
+    /** Adds the files of the chunk itself as the source of each of {@code gaps}. */
+    private static ChunkReplacer.Task fillGaps(Catalog catalog, ChunkReplacer.Task task, List<Gap> gaps) {
         ChunkRewriter.Source listed = ChunkRewriter.Source.fromChunk(catalog, task.erasable());
-        List<ChunkRewriter.Source> sources = new ArrayList<>();
-        for (int index = 0; index <= task.sources().size(); index++) {
-            boolean isLast = index == task.sources().size();
-            long firstId = index == 0
-                    ? listed.firstUsedId()
-                    : task.sources().get(index - 1).lastUsedId() + 1;
-            long lastId =
-                    isLast ? listed.lastUsedId() : task.sources().get(index).firstUsedId() - 1;
-            if (!deletedIds.containsRange(firstId, lastId)) {
-                sources.add(listed.withUsedIds(firstId, lastId));
-            }
-            if (!isLast) {
-                sources.add(task.sources().get(index));
-            }
-        }
-        return new ChunkReplacer.Task(task.erasable(), sources);
+        return new ChunkReplacer.Task(
+                task.erasable(),
+                Stream.concat(
+                                task.sources().stream(),
+                                gaps.stream().map(gap -> listed.withUsedIds(gap.firstId, gap.lastId)))
+                        .sorted(Comparator.comparingLong(ChunkRewriter.Source::firstUsedId))
+                        .toList());
     }
 
     /** Returns the orphaned chunks, the newest first. */
@@ -210,4 +290,6 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             String name, @Nullable String columnName, long ownerId, long firstId, long lastId, long foldedRevision) {}
 
     private record Range(Successor successor, long firstId, long lastId) {}
+
+    private record Gap(long firstId, long lastId) {}
 }

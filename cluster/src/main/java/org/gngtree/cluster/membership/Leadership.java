@@ -248,8 +248,14 @@ public final class Leadership {
             MemberCommands.RemoveNode command = removal.command();
             if (!command.isKeyUsedIn(catalog)
                     && removal.request().findRefusal(catalog).isEmpty()) {
+                Optional<NodeDescriptor> unknownWorker =
+                        catalog.listUnknownWorkers(node.settings().configuredWorkers()).stream()
+                                .filter(worker -> worker.name().equals(command.node()))
+                                .findFirst();
                 try {
-                    prepareRemoval(catalog, command.node());
+                    if (unknownWorker.isEmpty()) {
+                        prepareRemoval(catalog, command.node());
+                    }
                     if (!removal.abandonsOrphanedFiles()) {
                         OrphanReport.checkRemoval(catalog, command.node());
                     }
@@ -261,6 +267,10 @@ public final class Leadership {
                 }
                 preserveReplicaCount(
                         initialization -> appendEntry(initialization).requireValue());
+                // Only the removal of a member is recorded, which ends the wait for its orphaned files.
+                unknownWorker.ifPresent(worker -> appendEntry(
+                                new MemberCommands.RegisterNodes(List.of(new Registration(worker, 1, null)), false))
+                        .requireValue());
             }
             return appendEntry(removal.request().wrapCommand(command));
         });

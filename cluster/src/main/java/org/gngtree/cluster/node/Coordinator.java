@@ -29,7 +29,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.QuorumReadService;
 import org.gngtree.cluster.migration.ShardMigration;
 import org.gngtree.cluster.monitor.ClusterInspector;
-import org.gngtree.cluster.orphan.OrphanService;
+import org.gngtree.cluster.orphan.OrphanReportRecorder;
 import org.gngtree.cluster.query.RevisionAnnouncer;
 import org.gngtree.cluster.repair.InputRepair;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -222,7 +222,7 @@ final class Coordinator {
                 "Recording orphaned files",
                 isCurrent,
                 MAINTENANCE_INTERVAL,
-                () -> OrphanService.recordReports(leadership));
+                new OrphanReportRecorder(node, leadership)::recordReports);
         tasks.repeatWhile(
                 "Confirming added workers",
                 isCurrent,

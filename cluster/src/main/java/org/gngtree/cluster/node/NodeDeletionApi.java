@@ -78,11 +78,13 @@ final class NodeDeletionApi implements DeletionApi {
     }
 
     @Override
-    public Deletion recoverDeletions(String dataset, boolean apply, @Nullable String idempotencyKey) {
+    public Deletion recoverDeletions(
+            String dataset, boolean apply, boolean acceptMissingRows, @Nullable String idempotencyKey) {
         String key = writes.resolveKey(idempotencyKey);
         return deletions.recoverDeletions(
                 dataset,
                 apply,
+                acceptMissingRows,
                 key,
                 ClientRequest.create(WriteRequests.resolveRequestId(key), "recover-deletions", dataset, apply));
     }

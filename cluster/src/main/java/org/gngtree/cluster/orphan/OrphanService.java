@@ -19,9 +19,6 @@ import org.gngtree.api.OrphanedRows;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
-import org.gngtree.cluster.catalog.OrphanReport;
-import org.gngtree.cluster.membership.Heartbeat;
-import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
@@ -54,22 +51,6 @@ public final class OrphanService implements OrphanApi {
         node.rpc().registerHandler(READ, this::readLocalRows);
         node.rpc().registerHandler(PURGE, this::purgeLocalFiles);
         OrphanedEdits.registerHandler(node, store);
-    }
-
-    /** Commits the reports of the heartbeats that differ from those in the catalog. Runs on the leader. */
-    public static void recordReports(Leadership leadership) {
-        Catalog catalog = leadership.getCatalog();
-        SortedMap<String, OrphanReport> changedReports = new TreeMap<>();
-        for (String name : catalog.members().keySet()) {
-            leadership
-                    .findHeartbeat(name)
-                    .map(Heartbeat::orphans)
-                    .filter(report -> !report.equals(catalog.orphanReports().get(name)))
-                    .ifPresent(report -> changedReports.put(name, report));
-        }
-        if (!changedReports.isEmpty()) {
-            leadership.commitCommand(new OrphanReport.RecordOrphanReports(changedReports));
-        }
     }
 
     @Override

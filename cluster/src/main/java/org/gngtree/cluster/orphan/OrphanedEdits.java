@@ -41,6 +41,7 @@ public final class OrphanedEdits {
         if (catalog.findHistoryId().isEmpty()) {
             return;
         }
+        new LostEdits(catalog).checkReported(catalog, dataset.name());
         SortedMap<String, OrphanService.NodeFiles> filesByWorker = orphans.collectFiles(catalog, catalog.listWorkers());
         List<String> silentWorkers = catalog.listWorkers().stream()
                 .filter(worker -> !filesByWorker.containsKey(worker))

@@ -28,11 +28,6 @@ public final class CatalogReader {
 
     private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(2);
 
-    /** Covers the time in which the running workers report their orphaned files to a recovered cluster. */
-    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(8);
-
-    private static final Duration REPORT_POLL_INTERVAL = Duration.ofMillis(100);
-
     private final NodeContext node;
     private final ReadLease lease;
     private volatile LostEdits lostEdits = new LostEdits(Catalog.EMPTY);
@@ -59,7 +54,7 @@ public final class CatalogReader {
     /** Applies {@code lookup} to the replica, or to the latest catalog if the replica is out of date or the lookup fails. */
     public <T> T lookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
         checkForPause();
-        awaitOrphanReports(dataset);
+        LostEdits.awaitReports(node, dataset, this::getLostEdits);
         lease.awaitValidity();
         update.join();
         Catalog catalog =
@@ -85,16 +80,6 @@ public final class CatalogReader {
     private <T> T applyLookup(Catalog catalog, String dataset, Function<Catalog, T> lookup) {
         getLostEdits(catalog).checkReadable(catalog, dataset);
         return lookup.apply(catalog);
-    }
-
-    private void awaitOrphanReports(String dataset) {
-        long startNanoTime = node.scheduler().getNanoTime();
-        for (Catalog catalog = node.getCatalog();
-                getLostEdits(catalog).awaitsReports(catalog, dataset)
-                        && !node.tasks().hasElapsed(startNanoTime, REPORT_TIMEOUT);
-                catalog = node.getCatalog()) {
-            node.tasks().sleep(REPORT_POLL_INTERVAL);
-        }
     }
 
     private LostEdits getLostEdits(Catalog catalog) {

@@ -16,6 +16,7 @@ import org.gngtree.cluster.catalog.ScheduleCommands;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.LostEdits;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,10 +69,12 @@ public final class ScheduleRunner {
                         now,
                         () -> !hasJumpedAhead && !coversInput(catalog, dataset, schedule.lastRun()));
         Long due = step.dueEpochMillis();
-        // A run waits for its predecessor, so that a stalled cluster accumulates no queue.
+        // A run waits for its predecessor, so that a stalled cluster accumulates no queue. It also waits for the
+        // decision about lost edits, which could fail it.
         boolean isDeferred = due != null
-                && schedule.lastRun() != null
-                && catalog.isOwnerActive(schedule.lastRun().buildId());
+                && ((schedule.lastRun() != null
+                                && catalog.isOwnerActive(schedule.lastRun().buildId()))
+                        || !new LostEdits(catalog).isReadable(catalog, dataset.name()));
         if (isDeferred || (due == null && step.timeline().equals(schedule.timeline()))) {
             return;
         }

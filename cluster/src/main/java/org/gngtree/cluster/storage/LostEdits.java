@@ -1,8 +1,11 @@
 package org.gngtree.cluster.storage;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -10,19 +13,26 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.OrphanReport;
+import org.gngtree.cluster.membership.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restored or recovered catalog knows about the deletions that it lacks. Their edit files are {@link OrphanedFiles}, and their
- * dataset answers no read until the operator has applied or discarded them. Immutable. See journal/erasure.md.
+ * dataset serves no read, edit or build until the operator has applied or discarded them. Immutable. See journal/erasure.md.
  */
 public final class LostEdits {
+    /** Covers the time in which the running workers report their orphaned files to a recovered cluster. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(8);
+
+    private static final Duration REPORT_POLL_INTERVAL = Duration.ofMillis(100);
+
     private final Catalog catalog;
 
     /** See {@link OrphanReport#lastEditOwners}. */
     private final Map<String, Long> lastOwnersByKey = new HashMap<>();
 
-    /** The workers that have not reported their orphaned files, if they can hold all replicas of one. */
-    private final List<String> awaitedWorkers;
+    /** Describes the workers that have not reported their orphaned files, if they can hold all replicas of one. */
+    private final @Nullable String awaitedWorkers;
 
     public LostEdits(Catalog catalog) {
         this.catalog = catalog;
@@ -30,12 +40,35 @@ public final class LostEdits {
                 .values()
                 .forEach(report -> report.lastEditOwners()
                         .forEach((key, ownerId) -> lastOwnersByKey.merge(key, ownerId, Math::max)));
-        List<String> silentWorkers = catalog.findEpoch().clusterId() == null
-                ? List.of()
-                : catalog.listWorkers().stream()
-                        .filter(worker -> !hasReport(worker))
-                        .toList();
-        awaitedWorkers = canHoldAllReplicas(catalog, silentWorkers) ? silentWorkers : List.of();
+        awaitedWorkers = catalog.findEpoch().clusterId() == null ? null : describeAwaitedWorkers(catalog);
+    }
+
+    /** Throws unless the latest catalog lets a request use the values of {@code dataset}. Waits briefly for the reports of workers. */
+    public static void checkDecided(NodeContext node, String dataset) {
+        if (node.identity().findRecoveredId() != null) {
+            node.catalogClient().readLatest();
+            awaitReports(node, dataset, LostEdits::new);
+        }
+        Catalog catalog = node.getCatalog();
+        new LostEdits(catalog).checkReadable(catalog, dataset);
+    }
+
+    /** Waits for at most {@link #REPORT_TIMEOUT} until no further report of a worker can show a lost edit of {@code dataset}. */
+    public static void awaitReports(NodeContext node, String dataset, Function<Catalog, LostEdits> factory) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        for (Catalog catalog = node.getCatalog();
+                factory.apply(catalog).awaitsReports(catalog, dataset)
+                        && !node.tasks().hasElapsed(startNanoTime, REPORT_TIMEOUT);
+                catalog = node.getCatalog()) {
+            node.tasks().sleep(REPORT_POLL_INTERVAL);
+        }
+    }
+
+    /** Returns whether {@code catalog} has the report of some worker for its history. */
+    public static boolean hasWorkerReport(Catalog catalog) {
+        return catalog.listWorkers().stream()
+                .map(catalog.orphanReports()::get)
+                .anyMatch(report -> report != null && report.historyId().equals(catalog.findHistoryId()));
     }
 
     /** Returns whether the orphaned file {@code name} is an edit file about which the operator has not decided. */
@@ -69,15 +102,15 @@ public final class LostEdits {
     }
 
     /** Returns whether the next reports of workers may show a lost deletion of {@code dataset} in {@code current}. */
-    public boolean awaitsReports(Catalog current, String dataset) {
-        return !awaitedWorkers.isEmpty()
+    private boolean awaitsReports(Catalog current, String dataset) {
+        return awaitedWorkers != null
                 && current.datasets().containsKey(dataset)
                 && current.getGeneration(dataset) <= current.findEpoch().computeIdFloor();
     }
 
     /** Returns whether {@link #checkReadable} passes. */
     public boolean isReadable(Catalog current, String dataset) {
-        return !lacksDecision(current, dataset) && !awaitsReports(current, dataset);
+        return findRefusal(current, dataset).isEmpty();
     }
 
     /** Returns whether a decision may need the orphaned file {@code name}: an edit file, or the output of a compaction. */
@@ -89,21 +122,37 @@ public final class LostEdits {
                                 && !isReadable(catalog, dataset.name()));
     }
 
-    /** Throws if {@code dataset} may have rows in {@code current} whose deletion was acknowledged. */
+    /** Throws if {@code dataset} may have rows or values in {@code current} whose deletion or correction was acknowledged. */
     public void checkReadable(Catalog current, String dataset) {
+        Optional<ApiException> refusal = findRefusal(current, dataset);
+        if (refusal.isPresent()) {
+            throw refusal.get();
+        }
+    }
+
+    /** Returns the error of {@link #checkReadable}. */
+    public Optional<ApiException> findRefusal(Catalog current, String dataset) {
         if (lacksDecision(current, dataset)) {
-            throw new ApiException(
+            return Optional.of(new ApiException(
                     ErrorCode.RECOVERY_REQUIRED,
                     "the restored catalog lacks deletions of rows of dataset '" + dataset
-                            + "'; run 'gngtree dataset recover-deletions " + dataset + "' with --apply or --discard");
+                            + "'; run 'gngtree dataset recover-deletions " + dataset + "' with --apply or --discard"));
         }
+        return awaitsReports(current, dataset) ? Optional.of(createReportError(dataset)) : Optional.empty();
+    }
+
+    /** Throws if workers that have not reported can hold all replicas of an orphaned file of {@code dataset}. */
+    public void checkReported(Catalog current, String dataset) {
         if (awaitsReports(current, dataset)) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    awaitedWorkers.size() + " workers, such as " + awaitedWorkers.getFirst()
-                            + ", have not run since the recovery, and may know of deleted rows of dataset '" + dataset
-                            + "'; start or remove them");
+            throw createReportError(dataset);
         }
+    }
+
+    private ApiException createReportError(String dataset) {
+        return new ApiException(
+                ErrorCode.UNAVAILABLE,
+                awaitedWorkers + " have not run since the recovery, and may know of deleted rows of dataset '" + dataset
+                        + "'; start and adopt them, or remove them");
     }
 
     /** Throws if a worker has reported an edit file of {@code dataset} that is newer than all of {@code names} and than the last decision. */
@@ -127,9 +176,21 @@ public final class LostEdits {
                         > found.input().edits().recoveredOwnerId();
     }
 
-    private boolean hasReport(String worker) {
+    /** The leader records no report while it awaits workers that the catalog lacks, so the catalog cannot name those. */
+    private static @Nullable String describeAwaitedWorkers(Catalog catalog) {
+        List<String> workers = catalog.listWorkers();
+        if (!workers.isEmpty() && !hasWorkerReport(catalog)) {
+            return "some workers of cluster.json, which 'gngtree adopt' lists as missed,";
+        }
+        List<String> silentWorkers =
+                workers.stream().filter(worker -> !hasReport(catalog, worker)).toList();
+        return canHoldAllReplicas(catalog, silentWorkers)
+                ? silentWorkers.size() + " workers, such as " + silentWorkers.getFirst() + ","
+                : null;
+    }
+
+    private static boolean hasReport(Catalog catalog, String worker) {
         OrphanReport report = catalog.orphanReports().get(worker);
-        return report != null
-                && (report.historyId().isEmpty() || report.historyId().equals(catalog.findHistoryId()));
+        return report != null && (report.isPlaceholder() || report.historyId().equals(catalog.findHistoryId()));
     }
 }

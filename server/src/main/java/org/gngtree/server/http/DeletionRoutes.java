@@ -33,8 +33,11 @@ final class DeletionRoutes {
                 Route.createJson(
                         "GET /v1/datasets/{name}/erasure", request -> api.getErasureStatus(request.getString("name"))),
                 Route.createJson(
-                        "POST /v1/datasets/{name}/recover-deletions?apply",
+                        "POST /v1/datasets/{name}/recover-deletions?apply&accept_missing_rows",
                         request -> api.recoverDeletions(
-                                request.getString("name"), request.getBoolean("apply"), request.getIdempotencyKey())));
+                                request.getString("name"),
+                                request.getBoolean("apply"),
+                                request.getFlag("accept_missing_rows"),
+                                request.getIdempotencyKey())));
     }
 }

@@ -76,7 +76,8 @@ class ApiRoutesTest {
             POST /v1/datasets/d/updates | {"filter":{"a":{"eq":1}},"set":{"a":null}} | 202 | submitUpdate["d",{"filter":{"a":{"eq":1}},"set":{"a":null}},"key"]
             GET /v1/datasets/d/updates/4 | '' | 200 | getUpdate["d",4]
             GET /v1/datasets/d/erasure | '' | 200 | getErasureStatus["d"]
-            POST /v1/datasets/d/recover-deletions?apply=true | '' | 200 | recoverDeletions["d",true,"key"]
+            POST /v1/datasets/d/recover-deletions?apply=true | '' | 200 | recoverDeletions["d",true,false,"key"]
+            POST /v1/datasets/d/recover-deletions?apply=false&accept_missing_rows=true | '' | 200 | recoverDeletions["d",false,true,"key"]
             PUT /v1/datasets/d/pins/2 | '' | 200 | pinVersion["d",2,"key"]
             DELETE /v1/datasets/d/pins/2 | '' | 200 | unpinVersion["d",2,"key"]
             GET /v1/cluster/upgrade | '' | 200 | getUpgradeStatus

@@ -43,7 +43,8 @@ public record ClusterShape(
                 Duration.ofSeconds(random.drawLogUniform(5, 90)),
                 Duration.ofSeconds(random.drawLogUniform(20, 90)),
                 // Without a draw of its own, the rest of the scenario of each seed stays the same.
-                rowCount % 4 == 0 ? TrainingVariant.STABLE : TrainingVariant.STABLE_MINIATURE);
+                rowCount % 4 == 0 ? TrainingVariant.STABLE : TrainingVariant.STABLE_MINIATURE,
+                List.of());
         Machine.Hardware hardware = new Machine.Hardware(
                 random.drawElement(List.of(1, 1, 2, 4)),
                 random.drawNanos(Duration.ofNanos(200_000), Duration.ofMillis(50)),

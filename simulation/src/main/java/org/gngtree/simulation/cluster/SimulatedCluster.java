@@ -207,7 +207,11 @@ public final class SimulatedCluster {
         ReplicatedLog log = node.isWorker() ? null : logGroup.createMember(process);
         process.startThread(() -> {
             process.sleepNanos(getRandom().nextLong(Duration.ofSeconds(1).toNanos()));
-            node.setApi(nodeFactory.startNode(node.getDescriptor(), shape.settings(), runtime, log));
+            List<NodeDescriptor> workers = listNodes(SimulatedNode::isWorker).stream()
+                    .map(SimulatedNode::getDescriptor)
+                    .toList();
+            node.setApi(nodeFactory.startNode(
+                    node.getDescriptor(), shape.settings().withConfiguredWorkers(workers), runtime, log));
         });
     }
 

@@ -1,0 +1,204 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.ALL_ROWS;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores a catalog after workers were added or replaced. No row or file is dropped because a worker or a file was not seen. */
+class ChangedWorkersRestoreTest {
+    private static final List<String> OLD_WORKERS = List.of("worker-0", "worker-1", "worker-2");
+    private static final int MERGED_FILE_COUNT = 16;
+    private static final int FILE_ROW_COUNT = 100;
+
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(3, 1));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Client client = scenario.client;
+
+    /** The restored catalog takes no writes until the replaced workers are removed, so repair cannot list the new holders. */
+    @Test
+    void unlistedLastCopiesOfEditFilesSurvive() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p3");
+            scenario.updatePerson("p1", "corrected", null);
+            Runnable restoreLog = cluster.backUpLog();
+            addWorkers(3);
+            drainWorkers(OLD_WORKERS);
+            OLD_WORKERS.forEach(name -> cluster.retireNode(cluster.getNode(name)));
+            scenario.forceRecovery(restoreLog, List.of());
+            client.sleep(Duration.ofMinutes(3));
+
+            assertThat(scenario.listEdits())
+                    .hasSize(2)
+                    .allMatch(edit -> !listHolders(edit.fileName()).isEmpty());
+            OLD_WORKERS.forEach(name -> removeWorker(name, true));
+            scenario.scripted.convergence.awaitStorage();
+            scenario.buildVersion();
+            scenario.checkPersons("p1", "p3", "corrected");
+        });
+    }
+
+    @Test
+    void datasetWaitsForAddedWorkersThatCanHoldAnEditFile() {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            List<String> addedWorkers = addWorkers(3);
+            scenario.deletePersons("p3");
+            moveFile(scenario.listEdits().getFirst().fileName(), addedWorkers);
+            scenario.forceRecovery(restoreLog, addedWorkers);
+            client.sleep(Duration.ofMinutes(1));
+
+            assertThatThrownBy(this::countHits).hasMessageContaining("have not run since the recovery");
+            assertThatThrownBy(() -> client.callNode(
+                            cluster.getNode("worker-0"), api -> api.recoverDeletions(DATASET, true, null)))
+                    .hasMessageContaining("have not run since the recovery");
+
+            addedWorkers.forEach(this::startLateWorker);
+            scenario.recoverDeletions(true);
+            scenario.checkPersons("p3", "p4");
+        });
+    }
+
+    @Test
+    void removalEndsTheWaitForAWorkerThatTheCatalogLacks() {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            List<String> addedWorkers = addWorkers(3);
+            scenario.forceRecovery(restoreLog, addedWorkers);
+
+            assertThatThrownBy(() -> removeWorker(addedWorkers.getFirst(), false))
+                    .hasMessageContaining("may hold orphaned files");
+            assertThatThrownBy(this::countHits).hasMessageContaining("have not run since the recovery");
+            removeWorker(addedWorkers.getFirst(), true);
+
+            assertThat(countHits()).isEqualTo(2000);
+            assertThat(cluster.getCommittedCatalog().listWorkers()).isEqualTo(OLD_WORKERS);
+        });
+    }
+
+    @Test
+    void splitChunkKeepsTheRowsOfAPieceOnALateWorker() {
+        runWithSplitChunk((restoreLog, piece) -> {
+            List<String> addedWorkers = addWorkers(1);
+            piece.listBlobNames().forEach(name -> moveFile(name, addedWorkers));
+            scenario.forceRecovery(restoreLog, addedWorkers);
+            client.sleep(Duration.ofMinutes(3));
+
+            assertThat(scenario.getStatus().rowCount()).isEqualTo(MERGED_FILE_COUNT * FILE_ROW_COUNT);
+            assertThat(scenario.getStatus().versions()).hasSize(1);
+
+            Chunk lostChunk = scenario.listChunks().getFirst();
+            startLateWorker(addedWorkers.getFirst());
+            scenario.scripted.convergence.waitUntilResolved(
+                    "recovery", () -> scenario.listChunks().contains(lostChunk) ? "pending" : null);
+            assertThat(scenario.awaitBuild(scenario.submitBuild()).rowCount())
+                    .isEqualTo(MERGED_FILE_COUNT * FILE_ROW_COUNT);
+            scenario.verifyVersions();
+        });
+    }
+
+    @ParameterizedTest(name = "only the column file is destroyed: {0}")
+    @ValueSource(booleans = {true, false})
+    void rowsOfADestroyedPieceAreDroppedOnlyOnRequest(boolean keepsRowFile) {
+        runWithSplitChunk((restoreLog, piece) -> {
+            piece.listBlobNames().stream().skip(keepsRowFile ? 1 : 0).forEach(scenario::destroyFile);
+            scenario.forceRecovery(restoreLog, List.of());
+            client.sleep(Duration.ofMinutes(3));
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true)).hasMessageContaining("lack the ids 500 to 1599");
+            assertThat(scenario.getStatus().rowCount()).isEqualTo(MERGED_FILE_COUNT * FILE_ROW_COUNT);
+
+            client.callWithRetries("accept", api -> api.recoverDeletions(DATASET, true, true, "accept"));
+            assertThat(scenario.awaitBuild(scenario.submitBuild()).rowCount()).isEqualTo(500);
+        });
+    }
+
+    /** Backs up a merged chunk, splits it by removing file 5, and passes the restore and the last piece once the chunk is deleted. */
+    private void runWithSplitChunk(BiConsumer<Runnable, Chunk> checks) {
+        scenario.setChunkRowCount(FILE_ROW_COUNT / 4).scripted.runUnchecked(() -> {
+            IntStream.range(0, MERGED_FILE_COUNT)
+                    .forEach(index -> scenario.importFile(index + ".csv", 4, _ -> "p" + index));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "merge", () -> scenario.listChunks().size() == 1 ? null : "pending");
+            scenario.buildVersion();
+            Runnable restoreLog = cluster.backUpLog();
+            Chunk merged = scenario.listChunks().getFirst();
+            scenario.removeFile(5);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "deletion",
+                    () -> merged.listBlobNames().stream()
+                                    .allMatch(name -> listHolders(name).isEmpty())
+                            ? null
+                            : "pending");
+            merged.listBlobNames().forEach(scenario::destroyFile);
+            checks.accept(restoreLog, scenario.listChunks().getLast());
+        });
+    }
+
+    private List<String> addWorkers(int count) {
+        IntStream.range(0, count).forEach(_ -> cluster.addWorker("zone-0"));
+        scenario.scripted.convergence.awaitNodes();
+        client.sleep(Duration.ofSeconds(20));
+        return IntStream.range(OLD_WORKERS.size(), OLD_WORKERS.size() + count)
+                .mapToObj(index -> "worker-" + index)
+                .toList();
+    }
+
+    private void drainWorkers(List<String> workers) {
+        workers.forEach(name -> client.runWithRetries("drain", api -> api.setDraining(name, true, name)));
+        scenario.scripted.convergence.waitUntilResolved(
+                "drain",
+                () -> cluster.getCommittedCatalog().blobs().values().stream()
+                                .allMatch(blob -> Collections.disjoint(blob.replicas(), workers))
+                        ? null
+                        : "pending");
+    }
+
+    private void removeWorker(String name, boolean abandonsFiles) {
+        client.sleep(Duration.ofSeconds(15));
+        String key = scenario.createKey();
+        client.runWithRetries("remove", api -> api.removeNode(name, abandonsFiles, key));
+    }
+
+    private void startLateWorker(String name) {
+        cluster.startNode(cluster.getNode(name));
+        scenario.scripted.adoptCluster(cluster.getNode(name));
+    }
+
+    private List<SimulatedNode> listHolders(String fileName) {
+        return cluster.listNodes(node -> node.getMachine().getDisk().getFiles().containsKey(fileName));
+    }
+
+    /** Stops all nodes, and leaves the file {@code name} only on {@code workers}. */
+    private void moveFile(String name, List<String> workers) {
+        cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        var file =
+                listHolders(name).getFirst().getMachine().getDisk().copyFiles().get(name);
+        scenario.destroyFile(name);
+        for (String worker : workers) {
+            var disk = cluster.getNode(worker).getMachine().getDisk();
+            var files = disk.copyFiles();
+            files.put(name, file);
+            disk.replaceFiles(files);
+        }
+    }
+
+    private long countHits() {
+        return client.callNode(cluster.getNode("worker-0"), api -> api.runQuery(DATASET, ALL_ROWS))
+                .ids()
+                .length;
+    }
+}
