@@ -37,7 +37,8 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
  * The five operations of S3 that imports and exports need, with path-style addresses and signature version 4. It contacts only the configured
- * endpoint: it follows no redirect. A request that fails without a reply or with status 429 or 5xx is repeated.
+ * endpoint: it follows no redirect. A request is repeated if it fails without a reply, with status 429 or 5xx, with the code RequestTimeout, or with an
+ * error document under status 200, which S3 sends for a failure after the status line.
  */
 final class S3Client {
     static final String URL_PREFIX = "s3://";
@@ -51,7 +52,6 @@ final class S3Client {
             new Timing(Duration.ofSeconds(15), Duration.ofMinutes(2), Duration.ofMillis(250));
     private static final int MAX_UNANSWERED_ATTEMPT_COUNT = 4;
     private static final int MAX_DELAY_DOUBLINGS = 5;
-    private static final int TOO_MANY_REQUESTS = 429;
 
     private final S3Access access;
     private final Timing timing;
@@ -60,7 +60,7 @@ final class S3Client {
      * The timeouts of a request.
      *
      * @param stallTimeout how long an attempt may receive no data
-     * @param retryTimeout how long status 429 or 5xx is retried
+     * @param retryTimeout how long a transient error is retried
      * @param firstRetryDelay the upper limit of the first delay, which doubles with each attempt
      */
     record Timing(Duration stallTimeout, Duration retryTimeout, Duration firstRetryDelay) {}
@@ -87,6 +87,11 @@ final class S3Client {
             Element page = parseXml(
                     bucket,
                     sendRequest(SdkHttpMethod.GET, bucket, query, Map.of()).body());
+            String isTruncated = getChildText(page, "IsTruncated");
+            if (!page.getTagName().equals("ListBucketResult") || !isTruncated.matches("true|false")) {
+                throw new SourceException(prefix + ": " + access.endpoint()
+                        + " did not return an S3 listing with the element IsTruncated");
+            }
             NodeList entries = page.getElementsByTagName("Contents");
             for (int index = 0; index < entries.getLength(); index++) {
                 Element entry = (Element) entries.item(index);
@@ -96,7 +101,7 @@ final class S3Client {
                         Long.parseLong(getChildText(entry, "Size")),
                         getChildText(entry, "ETag")));
             }
-            if (!getChildText(page, "IsTruncated").equals("true")) {
+            if (isTruncated.equals("false")) {
                 return objects;
             }
             String token = getChildText(page, "NextContinuationToken");
@@ -157,12 +162,16 @@ final class S3Client {
                 boolean isRetryable;
                 try {
                     Reply reply = sendAttempt(signRequest(method, location, query, headers, body), method, body);
-                    if (reply.status() < 300) {
+                    // The contents of an object, which have status 206, may be any bytes.
+                    if (reply.status() == HttpURLConnection.HTTP_PARTIAL
+                            || (reply.status() < 300 && !S3Failures.hasErrorDocument(reply))) {
                         return reply;
                     }
                     problem = S3Failures.describeReply(reply, access.region());
-                    checkPermanentFailure(reply.status(), location + ": " + access.endpoint() + " " + problem);
-                    isRetryable = reply.status() >= 500 || reply.status() == TOO_MANY_REQUESTS;
+                    isRetryable = S3Failures.isTransient(reply);
+                    if (!isRetryable) {
+                        checkPermanentFailure(reply.status(), location + ": " + access.endpoint() + " " + problem);
+                    }
                 } catch (ExecutionException | TimeoutException exception) {
                     problem = "did not reply: " + exception.getMessage();
                     isRetryable = ++unansweredCount < MAX_UNANSWERED_ATTEMPT_COUNT;

@@ -4,13 +4,31 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** Describes S3 error replies. Only the code and the region are quoted, since the rest can repeat the access key id. */
+/** Classifies and describes S3 error replies. Only the code and the region are quoted, since the rest can repeat the access key id. */
 final class S3Failures {
     private static final String REGION_NAME = "[\\w-]{1,64}";
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,64})</Code>");
     private static final Pattern REGION = Pattern.compile("<Region>(" + REGION_NAME + ")</Region>");
 
+    private static final Pattern ERROR_DOCUMENT = Pattern.compile("\\uFEFF?\\s*+(<\\?xml[^>]*+>)?\\s*+<Error[\\s>]");
+    private static final int TOO_MANY_REQUESTS = 429;
+
     private S3Failures() {}
+
+    static boolean hasErrorDocument(S3Client.Reply reply) {
+        return ERROR_DOCUMENT
+                .matcher(new String(reply.body(), StandardCharsets.UTF_8))
+                .lookingAt();
+    }
+
+    /** Returns whether the request that failed with {@code reply} may succeed if it is repeated. */
+    static boolean isTransient(S3Client.Reply reply) {
+        return reply.status() < 300
+                || reply.status() >= 500
+                || reply.status() == TOO_MANY_REQUESTS
+                || findGroup(ERROR_CODE, new String(reply.body(), StandardCharsets.UTF_8))
+                        .equals(Optional.of("RequestTimeout"));
+    }
 
     /** Returns the status of {@code reply} to a request that was signed for {@code region}, with advice. */
     static String describeReply(S3Client.Reply reply, String region) {

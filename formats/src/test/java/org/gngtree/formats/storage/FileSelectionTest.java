@@ -261,6 +261,7 @@ class FileSelectionTest {
                 .filter(object -> object.getKey().startsWith(prefix))
                 .map(object -> "<Contents><Key>%s</Key><Size>%d</Size><ETag>tag</ETag></Contents>"
                         .formatted(object.getKey(), object.getValue().length()))
-                .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>"));
+                .collect(Collectors.joining(
+                        "", "<ListBucketResult><IsTruncated>false</IsTruncated>", "</ListBucketResult>"));
     }
 }

@@ -130,6 +130,38 @@ class S3ClientTest {
         assertThatThrownBy(() -> client.listObjects("s3://bucket/")).hasMessageContaining("ListObjectsV2");
     }
 
+    @ParameterizedTest
+    @CsvSource({"200, InternalError", "400, RequestTimeout"})
+    void repeatsARequestWithATransientErrorDocument(int status, String code) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        S3Client client = startServer(exchange -> {
+            if (requestCount.incrementAndGet() % 2 == 1) {
+                sendReply(exchange, status, "<?xml version=\"1.0\"?>\n <Error><Code>" + code + "</Code></Error>");
+            } else {
+                sendReply(
+                        exchange,
+                        200,
+                        "<ListBucketResult><IsTruncated>false</IsTruncated>"
+                                + "<Contents><Key>a.csv</Key><Size>3</Size></Contents></ListBucketResult>");
+            }
+        });
+
+        assertThat(client.listObjects("s3://bucket/")).map(S3Object::location).containsExactly(LOCATION);
+        client.putObject(LOCATION, new byte[1]);
+        client.deleteObject(LOCATION);
+
+        assertThat(requestCount).hasValue(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<html><p>Sign in</p></html>", "<ListBucketResult></ListBucketResult>"})
+    void otherDocumentIsNoEmptyListing(String body) throws IOException {
+        S3Client client = startServer(exchange -> sendReply(exchange, 200, body));
+
+        assertThatThrownBy(() -> client.listObjects("s3://bucket/"))
+                .hasMessageContaining("did not return an S3 listing");
+    }
+
     private S3Client startServer(HttpHandler handler) throws IOException {
         server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", handler);
         server.start();
