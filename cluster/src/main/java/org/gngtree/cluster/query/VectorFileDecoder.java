@@ -11,6 +11,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DecodedVectors;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.reader.ReadOptions;
@@ -23,6 +24,9 @@ public final class VectorFileDecoder {
             EnumSet.of(VectorFormat.NPZ, VectorFormat.HDF5, VectorFormat.PARQUET);
 
     private static final int BLOCK_ROW_COUNT = 256;
+
+    /** The header and the padding of a row's array, and the references to it. */
+    private static final int ROW_OVERHEAD_BYTES = 28;
 
     private VectorFileDecoder() {}
 
@@ -37,6 +41,7 @@ public final class VectorFileDecoder {
                     fileName + ": a node decodes no Parquet, HDF5, .npz or .gz file of queries;"
                             + " save it as .npy, .fbin or CSV, or use the command line");
         }
+        reserveBytes(estimateReaderBytes(contents.length));
         try {
             VectorFiles file = VectorFiles.open(
                     List.of(new MemoryFile(fileName, contents)), ReadOptions.QUERY.withVectorsOf(schema));
@@ -46,13 +51,26 @@ public final class VectorFileDecoder {
         }
     }
 
+    /** Returns the most that a reader holds, which is the sample of a text file. See journal/K742-decoder-memory.md. */
+    private static long estimateReaderBytes(long fileBytes) {
+        return Math.min(32 * fileBytes, 16 << 20) + Math.min(4 * fileBytes, 64 << 20);
+    }
+
+    private static void reserveBytes(long byteCount) {
+        RequestMemory.findCurrent().ifPresent(memory -> {
+            memory.reserveAhead(byteCount, RequestMemory.MAX_WAIT);
+            memory.addBytes(byteCount);
+        });
+    }
+
     private static float[][] readVectors(String fileName, VectorFiles file) throws IOException {
         int dimension = file.getDimension();
         if (file.getRowCount() * dimension > DecodedVectors.MAX_VALUE_COUNT) {
             throw new IOException(fileName + " has " + file.getRowCount() + " rows of dimension " + dimension
                     + ", but the limit is " + DecodedVectors.MAX_VALUE_COUNT + " values");
         }
-        List<float[]> vectors = new ArrayList<>();
+        reserveBytes(file.getRowCount() * (ROW_OVERHEAD_BYTES + (long) Float.BYTES * dimension));
+        List<float[]> vectors = new ArrayList<>((int) file.getRowCount());
         file.readBlocks(BLOCK_ROW_COUNT, block -> {
             for (int row = 0; row < block.getRowCount(); row++) {
                 vectors.add(Arrays.copyOfRange(block.getValues(), row * dimension, (row + 1) * dimension));

@@ -7,9 +7,14 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DecodedVectors;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +65,37 @@ class VectorFileDecoderTest {
         assertThatThrownBy(() -> VectorFileDecoder.decodeFile(SCHEMA, "p.fbin", contents))
                 .isInstanceOf(ApiException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    /** An array of two values takes 24 bytes, and its reference 4. */
+    @Test
+    void reservesTheResultInTheMemoryOfItsRequest() {
+        byte[] contents = createMatrix(1_000_000, 2).array();
+        MemoryBudget budget = new MemoryBudget(new ManualScheduler(), 1L << 30);
+        try (RequestMemory memory = new RequestMemory(budget, MemoryPool.SMALL_REQUESTS)) {
+            memory.runAsCurrent(() -> VectorFileDecoder.decodeFile(SCHEMA, "p.fbin", contents));
+
+            assertThat(memory.getReservedBytes()).isGreaterThan(28_000_000);
+        }
+    }
+
+    @Test
+    void refusesAJsonObjectWithTooManyFields() {
+        String row = IntStream.range(0, 10_000)
+                .mapToObj(index -> "\"f" + index + "\":0")
+                .collect(Collectors.joining(",", "{\"x\":1.5,\"y\":2.5,", "}"));
+
+        assertThatThrownBy(() -> decodeText("p.jsonl", row)).hasMessageContaining("more than 10000 fields");
+        assertThatThrownBy(() -> decodeText("p.jsonl", "{\"x\":1.5,\"y\":2.5,\"x\":3.5}"))
+                .hasMessageContainingAll("'x' twice");
+    }
+
+    @Test
+    void skipsTheLargeValuesOfUnusedJsonFields() {
+        String row = "{\"image\":\"%1$s\",\"x\":1.5,\"notes\":[{\"a\":\"%1$s\"},[1],\"%1$s\"],\"y\":2.5}"
+                .formatted("a".repeat(100_000));
+
+        assertThat(decodeText("p.jsonl", row).vectors()).isDeepEqualTo(new float[][] {{1.5f, 2.5f}});
     }
 
     private static DecodedVectors decodeText(String fileName, String text) {

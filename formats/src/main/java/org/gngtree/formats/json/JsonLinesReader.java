@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.formats.reader.ColumnBinding;
@@ -31,19 +32,25 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 
 /**
  * Reads JSON Lines in which all rows are arrays of numbers, or all are objects. The parser itself accepts byte order marks,
- * UTF-16, CRLF and blank lines.
+ * UTF-16, CRLF and blank lines. Only the values of bound columns are kept, so the memory does not grow with the size of a row.
  */
 public final class JsonLinesReader extends RecordReader {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER, StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(1024)
+                    .maxStringLength(16 << 10)
+                    .build())
             .build();
 
     /** Writers omit null fields, so one object does not show all columns. */
@@ -60,6 +67,10 @@ public final class JsonLinesReader extends RecordReader {
     private final Columns columns;
     private final Map<Integer, Object> valuesByColumn = new HashMap<>();
     private final int boundColumnCount;
+
+    /** The columns whose values are read; none until the columns are bound. */
+    private final BitSet usedColumns = new BitSet();
+
     private @Nullable JsonToken rowToken;
     private double[] numbers = new double[64];
     private long lineNumber;
@@ -75,6 +86,7 @@ public final class JsonLinesReader extends RecordReader {
     /** Null, an object, or an array that is no readable list of numbers. */
     private record OtherValue(String description, boolean hasNumbers) {
         static final OtherValue NULL = new OtherValue("null", false);
+        static final OtherValue UNUSED_LIST = new OtherValue("an array", true);
     }
 
     /** The fields of all objects so far. Spellings that differ in letter case are one column, unless one object has both. */
@@ -83,6 +95,12 @@ public final class JsonLinesReader extends RecordReader {
         final BitSet lists = new BitSet();
         private final Map<String, Integer> indexesByName = new HashMap<>();
         private final Map<String, Integer> indexesByKey = new HashMap<>();
+
+        /** Returns the column that {@link #resolveField} can give the field {@code name}, or -1 if it would be a new one. */
+        int findField(String name) {
+            Integer index = indexesByName.get(name);
+            return index != null ? index : indexesByKey.getOrDefault(DatasetSchema.normalizeName(name), -1);
+        }
 
         /** Returns -1 for a new field beyond the limit. */
         int resolveField(String name, Set<String> namesOfObject) {
@@ -121,7 +139,10 @@ public final class JsonLinesReader extends RecordReader {
             }
             binding = scanner.bindColumns(input, options);
         }
-        return new JsonLinesReader(input, columns).readFirstRow(binding);
+        JsonLinesReader reader = new JsonLinesReader(input, columns);
+        IntStream.concat(IntStream.of(binding.getVectorIndexes()), IntStream.of(binding.getValueIndexes()))
+                .forEach(reader.usedColumns::set);
+        return reader.readFirstRow(binding);
     }
 
     /** Reads on while an attribute or an ignored field, which any number of rows can omit, has not occurred. */
@@ -221,14 +242,19 @@ public final class JsonLinesReader extends RecordReader {
         parser.close();
     }
 
-    private void readFields(boolean isDecoded) {
+    private void readFields(boolean isDecoded) throws InvalidVectorFileException {
         fields.clear();
         if (rowToken == JsonToken.START_ARRAY) {
-            fields.put(ARRAY_COLUMN, readValue(isDecoded));
+            fields.put(ARRAY_COLUMN, readField(ARRAY_COLUMN, isDecoded));
         } else {
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 parser.nextToken();
-                fields.put(name, readValue(isDecoded));
+                if (fields.put(name, readField(name, isDecoded)) != null) {
+                    throw createRowError("has the field " + DecimalNumbers.quoteText(name) + " twice");
+                }
+                if (fields.size() > MAX_COLUMN_COUNT) {
+                    throw createRowError("has more than " + MAX_COLUMN_COUNT + " fields");
+                }
             }
         }
         valuesByColumn.clear();
@@ -239,6 +265,26 @@ public final class JsonLinesReader extends RecordReader {
                 columns.lists.set(index);
             }
         });
+    }
+
+    /** Of an unused column, only whether it is a list matters. */
+    private Object readField(String name, boolean isDecoded) {
+        int index = columns.findField(name);
+        if (!isDecoded || (index >= 0 && usedColumns.get(index))) {
+            return readValue(isDecoded);
+        }
+        boolean hasNumbers = false;
+        for (int depth = 0; ; parser.nextToken()) {
+            switch (parser.currentToken()) {
+                case START_ARRAY -> depth++;
+                case END_ARRAY -> depth--;
+                case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> hasNumbers |= depth > 0;
+                default -> parser.skipChildren();
+            }
+            if (depth == 0) {
+                return hasNumbers ? OtherValue.UNUSED_LIST : OtherValue.NULL;
+            }
+        }
     }
 
     private Object readValue(boolean isDecoded) {
@@ -296,6 +342,10 @@ public final class JsonLinesReader extends RecordReader {
     private IOException translateFailure(JacksonException exception) {
         if (exception.getCause() instanceof IOException cause && !(cause instanceof CharConversionException)) {
             return cause;
+        }
+        if (exception instanceof StreamConstraintsException) {
+            return createRowError(
+                    "exceeds a limit: " + exception.getOriginalMessage().replaceFirst(", from `.*`", ""));
         }
         return createRowError("is truncated or is not valid JSON in UTF-8: "
                 + exception.getOriginalMessage().replaceFirst("(?s) \\((start marker|not recognized).*", ""));

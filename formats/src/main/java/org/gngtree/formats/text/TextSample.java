@@ -24,6 +24,9 @@ import org.gngtree.formats.storage.InputFile;
 final class TextSample {
     private static final int SAMPLE_BYTES = 256 << 10;
     private static final int SAMPLE_LINE_COUNT = 128;
+    /** Bounds the memory of a grown sample, since each field is an object. The first sample has fewer fields than bytes. */
+    private static final int MAX_FIELD_COUNT = SAMPLE_BYTES;
+
     private static final int GROWTH_FACTOR = 8;
 
     /** The largest sample has 16 MiB, which is the limit of FastCSV for a field. */
@@ -47,9 +50,12 @@ final class TextSample {
         try (TextLines source = new TextLines(
                 new ByteArrayInputStream(prefix), separator.getCharacter(), options, /* omitsLaterMarks= */ true)) {
             TextLine line = source.readLine();
-            for (; line != null && lines.size() < scale * SAMPLE_LINE_COUNT; line = source.readLine()) {
+            for (int fieldCount = 0;
+                    line != null && lines.size() < scale * SAMPLE_LINE_COUNT && fieldCount <= MAX_FIELD_COUNT;
+                    line = source.readLine()) {
                 if (line.width() > 0) {
                     lines.add(line);
+                    fieldCount += line.fields().size();
                 }
             }
             isWholeFile = line == null && prefix.length < scale * SAMPLE_BYTES;
