@@ -6,9 +6,9 @@ import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
@@ -18,6 +18,7 @@ import org.gngtree.core.data.ByteSource;
  * fails makes the whole disk fail, since listings, deletions and syncs involve all. Thread-safe. See journal/data-directories.md.
  *
  * <p>A crash or a returning directory can leave a name in two directories. Reads then use either file, and a deletion or a rename removes both.
+ * Renames to one name and its deletions exclude each other, and an open or a listing never misses a name whose file is being replaced.
  */
 public final class CombinedDisk implements Disk {
     private static final char PIN_SEPARATOR = '@';
@@ -28,6 +29,10 @@ public final class CombinedDisk implements Disk {
     private final Map<String, Disk> directoriesByName = new ConcurrentHashMap<>();
 
     private final AtomicInteger creationCount = new AtomicInteger();
+    private final NameLocks locks = new NameLocks();
+
+    /** The names that each running listing has found, under a key of its own. */
+    private final Map<Object, Set<String>> runningListings = new ConcurrentHashMap<>();
 
     private CombinedDisk(List<Disk> directories) {
         this.directories = List.copyOf(directories);
@@ -82,7 +87,7 @@ public final class CombinedDisk implements Disk {
     }
 
     private boolean hasFile(String name) throws IOException {
-        try (var _ = openFile(name)) {
+        try (var _ = accessFile(name, directory -> directory.openFile(name))) {
             return true;
         } catch (NoSuchFileException error) {
             return false;
@@ -91,17 +96,23 @@ public final class CombinedDisk implements Disk {
 
     @Override
     public ByteSource openFile(String name) throws IOException {
-        return accessFile(name, directory -> directory.openFile(name));
+        return accessReplaceableFile(name, directory -> directory.openFile(name));
     }
 
     @Override
     public ByteSource openUncached(String name) throws IOException {
-        return accessFile(name, directory -> directory.openUncached(name));
+        return accessReplaceableFile(name, directory -> directory.openUncached(name));
     }
 
     /** The replaced file is deleted only once the new one is durable, because it may be the last copy of some rows. */
     @Override
     public void renameFile(String source, String target) throws IOException {
+        try (var _ = locks.lockName(target)) {
+            replaceFile(source, target);
+        }
+    }
+
+    private void replaceFile(String source, String target) throws IOException {
         Disk holder = accessFile(source, directory -> {
             directory.renameFile(source, target);
             return directory;
@@ -109,6 +120,8 @@ public final class CombinedDisk implements Disk {
         directoriesByName.remove(source);
         directoriesByName.put(target, holder);
         holder.syncDirectory();
+        // A listing may have passed the holder before the rename, and reach the replaced file after its deletion.
+        runningListings.values().forEach(names -> names.add(target));
         for (Disk directory : directories) {
             if (!directory.equals(holder)) {
                 directory.deleteFile(source);
@@ -119,17 +132,25 @@ public final class CombinedDisk implements Disk {
 
     @Override
     public void deleteFile(String name) throws IOException {
-        for (Disk directory : directories) {
-            directory.deleteFile(name);
+        try (var _ = locks.lockName(name)) {
+            for (Disk directory : directories) {
+                directory.deleteFile(name);
+            }
+            directoriesByName.remove(name);
         }
-        directoriesByName.remove(name);
     }
 
     @Override
     public List<String> listFiles() throws IOException {
-        SortedSet<String> names = new TreeSet<>();
-        for (Disk directory : directories) {
-            names.addAll(directory.listFiles());
+        Set<String> names = new ConcurrentSkipListSet<>();
+        Object key = new Object();
+        runningListings.put(key, names);
+        try {
+            for (Disk directory : directories) {
+                names.addAll(directory.listFiles());
+            }
+        } finally {
+            runningListings.remove(key);
         }
         return List.copyOf(names);
     }
@@ -160,6 +181,17 @@ public final class CombinedDisk implements Disk {
     @Override
     public long getMachineMemoryBytes() {
         return directories.getFirst().getMachineMemoryBytes();
+    }
+
+    /** A search can miss a name that a rename moves to a directory that it has passed, so it confirms an absence under the lock. */
+    private <T> T accessReplaceableFile(String name, FileAccess<T> access) throws IOException {
+        try {
+            return accessFile(name, access);
+        } catch (NoSuchFileException _) {
+            try (var _ = locks.lockName(name)) {
+                return accessFile(name, access);
+            }
+        }
     }
 
     /** Applies {@code access} to the directory that has file {@code name}. A failing directory hides no file of another. */

@@ -13,15 +13,22 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CombinedDiskTest {
     private final List<Device> devices = List.of(new Device(), new Device(), new Device());
-    private final List<String> operations = new ArrayList<>();
+    private final List<String> operations = new CopyOnWriteArrayList<>();
+    private final Map<String, Runnable> hooksByOperation = new ConcurrentHashMap<>();
     private Disk disk;
 
     @BeforeEach
@@ -97,6 +104,53 @@ class CombinedDiskTest {
         assertThatThrownBy(() -> disk.deleteFile("other")).hasMessage("Input/output error");
     }
 
+    /** The second rename starts between the first one's rename and its deletions, and runs until it ends or waits. */
+    @Test
+    void overlappingRenamesToOneNameKeepOneFile() throws Exception {
+        writeFile("first", 1);
+        writeFile("second", 2);
+        FutureTask<Boolean> secondRename = new FutureTask<>(() -> {
+            disk.renameFile("second", "file");
+            return true;
+        });
+        runBeforeOperation("syncDirectory 0", secondRename);
+
+        disk.renameFile("first", "file");
+        secondRename.get();
+
+        assertThat(disk.listFiles()).containsExactly("file");
+        assertThat(readFile("file")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"openFile 1", "listFiles 1"})
+    void readerFindsANameThatMovesToADirectoryThatItHasPassed(String operation) throws Exception {
+        writeFile("temporary", 2);
+        Files.write(devices.get(1).path.resolve("file"), new byte[] {1});
+        FutureTask<Boolean> rename = new FutureTask<>(() -> {
+            disk.renameFile("temporary", "file");
+            return true;
+        });
+        runBeforeOperation(operation, rename);
+
+        if (operation.startsWith("openFile")) {
+            assertThat(readFile("file")).isEqualTo(2);
+        } else {
+            assertThat(disk.listFiles()).contains("file");
+        }
+        rename.get();
+    }
+
+    /** Delays the next {@code operation} until {@code task} has ended or waits, on another thread. */
+    private void runBeforeOperation(String operation, Runnable task) {
+        hooksByOperation.put(operation, () -> {
+            Thread thread = Thread.ofPlatform().start(task);
+            while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+                Thread.yield();
+            }
+        });
+    }
+
     private void writeFile(String name, int value) throws IOException {
         try (Disk.WritableFile file = disk.createFile(name)) {
             file.appendBytes(ByteBuffer.wrap(new byte[] {(byte) value}));
@@ -123,6 +177,10 @@ class CombinedDiskTest {
             return (Disk) Proxy.newProxyInstance(
                     Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (proxy, method, arguments) -> {
                         operations.add(method.getName() + " " + volumeId);
+                        Runnable hook = hooksByOperation.remove(method.getName() + " " + volumeId);
+                        if (hook != null) {
+                            hook.run();
+                        }
                         if (hasFailed && method.getExceptionTypes().length > 0) {
                             throw new IOException("Input/output error");
                         }
