@@ -1,6 +1,7 @@
 package org.gngtree.server.http;
 
 import java.util.List;
+import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ApiException;
@@ -46,6 +47,13 @@ final class AccessControl {
             return new Caller(Role.valueOf(token.role().name()), tokenId, token.name(), token.datasets());
         }
         return security == null ? Caller.LOCAL : Caller.ANONYMOUS;
+    }
+
+    /** Throws if the named token of {@code caller} has been revoked or has expired since {@link #identifyCaller}. */
+    void checkStillValid(Request request, Caller caller) {
+        if (caller.tokenName() != null) {
+            authority.verifySecret(Objects.requireNonNull(findBearerToken(request)));
+        }
     }
 
     /** Throws unless {@code caller} has the role {@code requiredRole} or a higher one. */

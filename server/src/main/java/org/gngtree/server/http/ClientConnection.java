@@ -15,13 +15,11 @@ final class ClientConnection {
     /** More than the socket buffers hold, so a client that sends more is still connected. */
     private static final int MAX_DISCARDED_BYTES = 64 << 20;
 
-    private final HttpExchange exchange;
     private final Request request;
     private final Response response;
     private boolean isDetached;
 
-    ClientConnection(HttpExchange exchange, Request request, Response response) {
-        this.exchange = exchange;
+    ClientConnection(Request request, Response response) {
         this.request = request;
         this.response = response;
     }
@@ -31,12 +29,11 @@ final class ClientConnection {
         isDetached = true;
     }
 
-    /** Blocks only for a body that the route ignores. */
+    /** Call it only after the body has been read. It does not block. */
     synchronized boolean isOpen() {
         if (isDetached) {
             return true;
         }
-        exchange.skipIgnoredBody();
         EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
         try {
             int byteCount = endPoint.fill(BufferUtil.allocate(1));

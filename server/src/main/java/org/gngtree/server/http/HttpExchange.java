@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
@@ -19,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** The parameters and the body of one HTTP request. */
 final class HttpExchange implements Exchange {
 
+    /** Some HTTP libraries and gateways send an empty object or null for an absent body. */
+    private static final Pattern EMPTY_BODY = Pattern.compile("\\s*+(\\{\\s*+}|null)?\\s*+");
+
     private final Request request;
     private final Map<String, String> parameters = new LinkedHashMap<>();
     private final InputStream body;
     private @Nullable RequestBody admittedBody;
-    private boolean hasReadBody;
+    private Runnable bodyListener = () -> {};
 
     HttpExchange(Request request) {
         this.request = request;
@@ -44,9 +49,16 @@ final class HttpExchange implements Exchange {
         return body;
     }
 
-    /** Allows the body to be read. */
-    void admitBody(RequestMemory memory, ClientPace pace) {
+    /** Allows the body to be read. {@code listener} runs once that has happened, and can refuse the request. */
+    void admitBody(RequestMemory memory, ClientPace pace, Runnable listener) {
+        for (String encoding : request.getHeaders().getCSV(HttpHeader.CONTENT_ENCODING, false)) {
+            if (!encoding.equalsIgnoreCase("identity")) {
+                throw createInvalid(
+                        "Content-Encoding '%s' is not supported; send the body uncompressed".formatted(encoding));
+            }
+        }
         admittedBody = new RequestBody(request, body, memory, pace);
+        bodyListener = listener;
     }
 
     /** Refuses other query parameters, because ignoring a misspelled one would change the meaning of the request. */
@@ -67,6 +79,9 @@ final class HttpExchange implements Exchange {
                         .formatted(
                                 field.getName(),
                                 expectedNames.isEmpty() ? "none" : "'" + String.join("', '", expectedNames) + "'"));
+            }
+            if (field.getValues().stream().distinct().count() > 1) {
+                throw createInvalid("query parameter '%s' has several values".formatted(field.getName()));
             }
             parameters.put(field.getName(), field.getValue());
         }
@@ -122,20 +137,26 @@ final class HttpExchange implements Exchange {
 
     @Override
     public <T> T readJson(Class<T> type, int limitBytes) {
-        hasReadBody = true;
-        return Objects.requireNonNull(admittedBody).readJson(type, limitBytes);
+        T value = Objects.requireNonNull(admittedBody).readJson(type, limitBytes);
+        bodyListener.run();
+        return value;
     }
 
     @Override
     public byte[] readBody(int limitBytes) {
-        hasReadBody = true;
-        return Objects.requireNonNull(admittedBody).readBytes(limitBytes);
+        byte[] bytes = Objects.requireNonNull(admittedBody).readBytes(limitBytes);
+        bodyListener.run();
+        return bytes;
     }
 
-    /** Reads the body unless the route has done so, after which no byte on the connection belongs to this request. */
-    void skipIgnoredBody() {
-        if (!hasReadBody) {
-            readBody(ApiLimits.MAX_JSON_BYTES);
+    /** For a route without a body, since ignoring a filter or {@code dry_run} would change the meaning of the request. */
+    void requireEmptyBody() {
+        if (!EMPTY_BODY
+                .matcher(new String(readBody(ApiLimits.MAX_JSON_BYTES), StandardCharsets.ISO_8859_1))
+                .matches()) {
+            throw createInvalid(
+                    "%s %s takes no request body, so nothing was done; see /v1/openapi.json for its parameters"
+                            .formatted(request.getMethod(), request.getHttpURI().getPath()));
         }
     }
 

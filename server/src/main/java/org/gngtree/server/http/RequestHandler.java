@@ -3,6 +3,8 @@ package org.gngtree.server.http;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.PreEncodedHttpField;
@@ -40,6 +42,10 @@ final class RequestHandler extends Handler.Abstract {
     private final DatasetScope scope;
     private final Admission admission;
     private final RequestMonitor monitor;
+    private final Set<String> signaturesWithBody = RouteInspector.describeRoutes().stream()
+            .filter(description -> description.bodyType() != null)
+            .map(description -> formatSignature(description.route()))
+            .collect(Collectors.toUnmodifiableSet());
     private final ActiveRequests activeRequests = new ActiveRequests();
     private final RefusalThrottle refusalThrottle = new RefusalThrottle(System.nanoTime());
 
@@ -104,8 +110,12 @@ final class RequestHandler extends Handler.Abstract {
             }
             admission.runAdmitted(route.loadClass(), request, (memory, pace) -> {
                 monitor.recordAttempt(call);
-                exchange.admitBody(memory, pace);
-                ClientConnection connection = new ClientConnection(exchange, request, response);
+                // The client decides how long its body takes, so its token must still be valid afterwards.
+                exchange.admitBody(memory, pace, () -> accessControl.checkStillValid(request, caller));
+                if (!signaturesWithBody.contains(formatSignature(route))) {
+                    exchange.requireEmptyBody();
+                }
+                ClientConnection connection = new ClientConnection(request, response);
                 RequestContext context = new RequestContext(
                         request.getHeaders().get(ApiHeaders.REQUEST_ID),
                         exchange.getIdempotencyKey(),
@@ -123,6 +133,7 @@ final class RequestHandler extends Handler.Abstract {
                 if (route.changesState()) {
                     sender.run();
                 } else {
+                    accessControl.checkStillValid(request, caller);
                     admission.runResponse(memory, sender);
                 }
             });
@@ -131,6 +142,10 @@ final class RequestHandler extends Handler.Abstract {
             monitor.recordFailure(call, error.getCode());
             throw error;
         }
+    }
+
+    private static String formatSignature(Route route) {
+        return route.method() + " " + route.path();
     }
 
     private @Nullable Object runOperation(Route route, Exchange exchange, AccessControl.Caller caller) {

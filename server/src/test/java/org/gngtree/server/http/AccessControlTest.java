@@ -3,7 +3,9 @@ package org.gngtree.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gngtree.server.http.ApiFixture.assertProblem;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -134,6 +136,86 @@ class AccessControlTest {
                                 .statusCode()
                         != 403)
                 .toList();
+    }
+
+    /** The interim response shows that the server has checked the headers, and waits for the body. */
+    @Test
+    void tokenThatIsRevokedBeforeTheBodyArrivesOpensNoRoute() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            for (Route route : ApiRoutes.createRoutes(null)) {
+                if (route.loadClass() == Route.LoadClass.UNLIMITED) {
+                    continue;
+                }
+                fixture.revokedSecrets.clear();
+                try (Socket socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
+                    var reply = new BufferedReader(
+                            new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+                    socket.getOutputStream()
+                            .write((createRequestLine(route)
+                                            + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer gngt_ADMIN\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")
+                                    .getBytes(StandardCharsets.US_ASCII));
+                    assertThat(reply.readLine()).as(createRequestLine(route)).isEqualTo("HTTP/1.1 100 Continue");
+                    assertThat(reply.readLine()).isEmpty();
+
+                    fixture.revokedSecrets.add("gngt_ADMIN");
+                    socket.getOutputStream().write("{}".getBytes(StandardCharsets.US_ASCII));
+
+                    // A body that lacks a required field is refused first.
+                    assertThat(reply.readLine())
+                            .as(createRequestLine(route))
+                            .isIn("HTTP/1.1 401 Unauthorized", "HTTP/1.1 400 Bad Request");
+                }
+            }
+            assertThat(fixture.calls).isEmpty();
+        }
+    }
+
+    @Test
+    void readWhoseTokenIsRevokedWhileItRunsGetsNoAnswer() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            fixture.onCall = _ -> fixture.revokedSecrets.add("gngt_QUERY");
+
+            assertProblem(
+                    fixture.sendRequest("POST /v1/datasets/1/query", "", "Authorization", "Bearer gngt_QUERY"),
+                    ErrorCode.UNAUTHENTICATED,
+                    "revoked");
+        }
+    }
+
+    @Test
+    void routeWithoutABodyRefusesOneBeforeItsOperation() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            List<String> requestLines = RouteInspector.describeRoutes().stream()
+                    .filter(description -> description.bodyType() == null
+                            && description.route().loadClass() != Route.LoadClass.UNLIMITED)
+                    .map(description -> createRequestLine(description.route()))
+                    .toList();
+
+            assertThat(requestLines)
+                    .contains("DELETE /v1/datasets/1")
+                    .allSatisfy(line -> assertProblem(
+                            fixture.sendRequest(line, "{\"dry_run\": true}"),
+                            ErrorCode.INVALID_REQUEST,
+                            "takes no request body"));
+            assertThat(fixture.calls).isEmpty();
+            assertThat(fixture.sendRequest("DELETE /v1/datasets/1", " { }\n").statusCode())
+                    .isEqualTo(204);
+        }
+    }
+
+    @Test
+    void refusesACompressedBodyAndContradictingParameters() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            assertProblem(
+                    fixture.sendRequest("PUT /v1/imports/1/chunks/0", "1234", "Content-Encoding", "gzip"),
+                    ErrorCode.INVALID_REQUEST,
+                    "Content-Encoding 'gzip'");
+            assertProblem(
+                    fixture.sendRequest("PUT /v1/imports/1/chunks/0?file=1&file=2", "1234"),
+                    ErrorCode.INVALID_REQUEST,
+                    "'file' has several values");
+            assertThat(fixture.calls).isEmpty();
+        }
     }
 
     private static String createRequestLine(Route route) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
@@ -57,6 +59,7 @@ final class ApiFixture implements AutoCloseable {
     /** The results of calls by method name, in place of the defaults. */
     final Map<String, Object> results = new ConcurrentHashMap<>();
 
+    final Set<String> revokedSecrets = ConcurrentHashMap.newKeySet();
     final Path auditDirectory = Files.createTempDirectory("gngtree-audit-");
     final NodeMonitors monitors;
 
@@ -134,10 +137,13 @@ final class ApiFixture implements AutoCloseable {
     }
 
     /** Knows the secrets {@code gngt_ROLE} and {@code gngt_ROLE_DATASET}. Import N belongs to the dataset named N. */
-    private static TokenAuthority createAuthority() {
+    private TokenAuthority createAuthority() {
         return new TokenAuthority() {
             @Override
             public TokenStatus verifySecret(String secret) {
+                if (revokedSecrets.contains(secret)) {
+                    throw new ApiException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+                }
                 List<String> parts = List.of(secret.split("_", -1));
                 return new TokenStatus(
                         "named",

@@ -77,22 +77,19 @@ class RequestContextTest {
     }
 
     @Test
-    void checkOfTheConnectionDoesNotMistakeAnIgnoredBodyForTheNextRequest() throws IOException {
-        fixture.onCall = _ -> {
-            arrival.complete(RequestContext.getCurrent());
-            release.join();
-            RequestContext.getCurrent().checkClientConnected();
-        };
+    void checkOfTheConnectionDoesNotMistakeALateEmptyBodyForTheNextRequest() throws IOException {
+        fixture.onCall = _ -> RequestContext.getCurrent().checkClientConnected();
         try (Socket socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
             socket.setTcpNoDelay(true);
             socket.getOutputStream()
-                    .write("DELETE /v1/datasets/d HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n"
-                            .getBytes(StandardCharsets.US_ASCII));
-            arrival.join();
-            socket.getOutputStream().write("{}".getBytes(StandardCharsets.US_ASCII));
-            release.complete(null);
-
+                    .write(
+                            "DELETE /v1/datasets/d HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
+                                    .getBytes(StandardCharsets.US_ASCII));
             var reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+            assertThat(reply.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+            assertThat(reply.readLine()).isEmpty();
+            socket.getOutputStream().write("{}".getBytes(StandardCharsets.US_ASCII));
+
             assertThat(reply.lines().takeWhile(line -> !line.isEmpty()).toList())
                     .contains("HTTP/1.1 204 No Content")
                     .doesNotContain("Connection: close");
