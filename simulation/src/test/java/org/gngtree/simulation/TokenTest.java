@@ -17,18 +17,32 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.TokenRequest;
 import org.gngtree.api.TokenRole;
 import org.gngtree.api.TokenStatus;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.cluster.node.TokenAuthority;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks that no node accepts a revoked token, whatever has failed, on three coordinators and five workers. */
 class TokenTest {
     private final Map<String, TokenAuthority> authorities = new HashMap<>();
+    private final Map<String, Long> generations = new HashMap<>();
+    private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
     private final ScriptedCluster scripted = new ScriptedCluster((descriptor, settings, runtime, log) -> {
-        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log);
+        NodeDescriptor self = new NodeDescriptor(
+                descriptor.name(),
+                descriptor.role(),
+                descriptor.zone(),
+                descriptor.address(),
+                descriptor.endpoint(),
+                generations.get(descriptor.name()));
+        ClusterNode node = new ClusterNode(self, settings, runtime, log, featureLevels);
         authorities.put(descriptor.name(), node.getTokenAuthority());
         node.start();
         return node.getApi();
@@ -82,6 +96,87 @@ class TokenTest {
             awaitOutcomeOnAllNodes(unseenSecret, "accepted");
             assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void revocationIsPendingUntilARemovedNodeRefusesTheToken(int featureLevel, boolean restartsLeader) {
+        featureLevels = new FeatureLevels(1, featureLevel);
+        scripted.runUnchecked(() -> {
+            String secret = createToken("a", "first");
+            cluster.getNetwork()
+                    .addPartition((source, target) -> source.equals("worker-0") != target.equals("worker-0"));
+            awaitWorkerDown();
+            callWorker(api -> {
+                api.removeNode("worker-0", "removal");
+                return true;
+            });
+            if (restartsLeader) {
+                restartLeader();
+            }
+            assertThat(verifySecret("worker-0", secret)).isEqualTo("accepted");
+
+            measureRevocation("a");
+
+            assertThat(verifySecret("worker-0", secret)).isEqualTo("UNAVAILABLE");
+        });
+    }
+
+    /** The leader cannot tell whether the replaced process still runs. */
+    @Test
+    void revocationWaitsOnceForTheLeaseOfAReplacedNode() {
+        scripted.runUnchecked(() -> {
+            createToken("a", "first");
+            createToken("b", "second");
+            cluster.getNode("worker-0").getMachine().cutPower();
+            generations.put("worker-0", 1L);
+            cluster.startNode(cluster.getNode("worker-0"));
+            scripted.convergence.waitUntilResolved(
+                    "replacement",
+                    () -> cluster.getCommittedCatalog()
+                                            .requireMember("worker-0")
+                                            .descriptor()
+                                            .resolveGeneration()
+                                    == 1
+                            ? null
+                            : "worker-0");
+
+            assertThat(measureRevocation("a")).isGreaterThan(ReadLease.DURATION);
+            scripted.convergence.waitUntilResolved(
+                    "expiry",
+                    () -> cluster.getCommittedCatalog().memberChanges().expiredDepartures() == null
+                            ? "not recorded"
+                            : null);
+            restartLeader();
+            assertThat(measureRevocation("b")).isLessThan(ReadLease.DURATION.dividedBy(2));
+        });
+    }
+
+    private void awaitWorkerDown() {
+        scripted.convergence.waitUntilResolved(
+                "worker-0 is down",
+                () -> callWorker(ClusterApi::getClusterStatus).nodes().stream()
+                                .anyMatch(node -> node.name().equals("worker-0") && node.alive())
+                        ? "alive"
+                        : null);
+    }
+
+    private void restartLeader() {
+        SimulatedNode leader =
+                cluster.getNode(cluster.getLogGroup().findLeader().getName());
+        leader.getMachine().cutPower();
+        cluster.startNode(leader);
+    }
+
+    /** Revokes the token {@code name}, and returns the simulated time until that is complete. */
+    private Duration measureRevocation(String name) {
+        long startNanos = cluster.getLoop().getNowNanos();
+        revokeToken(name, "revocation-" + name);
+        while (callWorker(ClusterApi::listTokens).stream()
+                .anyMatch(token -> token.state() == TokenStatus.State.REVOKING)) {
+            client.sleep(Duration.ofSeconds(1));
+        }
+        return Duration.ofNanos(cluster.getLoop().getNowNanos() - startNanos);
     }
 
     @Test

@@ -84,6 +84,16 @@ public final class MemberCommands {
         }
     }
 
+    /** Records that the processes that had been removed or replaced at {@code departures} have lost their read leases. */
+    @SinceLevel(FeatureLevels.LEVEL_2)
+    public record ExpireLeases(Departures departures) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            editor.updateMemberChanges(changes -> changes.withExpiredDepartures(departures));
+            return 0;
+        }
+    }
+
     /** Sets {@link Catalog#minReplicaCount} unless it has a value. */
     public record InitializeReplicaCount(int count) implements Command {
         @Override

@@ -9,7 +9,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.DatasetEdits;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, during one leader term, when no node can answer without a committed edit or token change: a majority of the workers has applied it, and every
- * other node has applied it too or has lost its {@link ReadLease} since. A new leader starts these waits again. Thread-safe.
+ * other process, including removed and replaced ones, has applied it too or has lost its {@link ReadLease} since. A new leader starts these waits again. Thread-safe.
  */
 public final class EditAcknowledger {
     /** The reply is true if the edits are acknowledged, and false after {@link #REPLY_DELAY}. */
@@ -38,12 +37,9 @@ public final class EditAcknowledger {
     private static final Duration REPLY_DELAY = Duration.ofSeconds(3);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-    /** {@link ReadLease#DURATION} on a clock that is 10% fast. */
-    private static final Duration EXPIRY_DELAY =
-            ReadLease.DURATION.multipliedBy(11).dividedBy(10);
-
     private final NodeContext node;
     private final Leadership leadership;
+    private final DepartedLeases departedLeases;
 
     /** The catalog revision that each node has confirmed. */
     private final Map<String, Long> appliedRevisions = new ConcurrentHashMap<>();
@@ -58,10 +54,17 @@ public final class EditAcknowledger {
     public EditAcknowledger(NodeContext node, Leadership leadership) {
         this.node = node;
         this.leadership = leadership;
+        this.departedLeases = new DepartedLeases(node, leadership);
     }
 
     /** Acknowledges edits in the background until the leadership ends. */
     public void start() {
+        node.tasks()
+                .repeatWhile(
+                        "Expiring the leases of former members",
+                        leadership::isCurrent,
+                        RETRY_DELAY,
+                        departedLeases::runPass);
         node.scheduler().startThread(this::runRounds);
         node.scheduler().startThread(() -> {
             while (leadership.isCurrent()) {
@@ -177,14 +180,10 @@ public final class EditAcknowledger {
         private final SortedMap<String, Long> editRevisions;
         private final long tokenRevision;
 
-        /** A node that is removed later can still have a lease. */
-        private final Set<String> memberNames;
-
         private @Nullable Long majorityNanoTime;
 
         Round(Catalog catalog, SortedMap<String, Long> editRevisions, long tokenRevision) {
             position = catalog.findPosition();
-            memberNames = catalog.members().keySet();
             this.editRevisions = editRevisions;
             this.tokenRevision = tokenRevision;
         }
@@ -210,9 +209,9 @@ public final class EditAcknowledger {
 
         boolean isFinished(Catalog catalog) {
             return majorityNanoTime != null
-                    && (node.tasks().hasElapsed(majorityNanoTime, EXPIRY_DELAY)
-                            || Stream.concat(memberNames.stream(), catalog.members().keySet().stream())
-                                    .allMatch(this::isAppliedBy));
+                    && (node.tasks().hasElapsed(majorityNanoTime, ReadLease.EXPIRY_DELAY)
+                            || (catalog.members().keySet().stream().allMatch(this::isAppliedBy)
+                                    && departedLeases.haveExpired(catalog)));
         }
     }
 }

@@ -34,9 +34,13 @@ public final class JoinConfirmer {
     /** Runs one pass on the leader. It sends nothing unless an addition is unconfirmed. */
     public static void confirmJoins(NodeContext node, Leadership leadership) {
         Catalog catalog = leadership.getCatalog();
-        if (catalog.memberChanges().joinRevisions().isEmpty()) {
-            return;
+        if (!catalog.memberChanges().joinRevisions().isEmpty() && updateWorkerMajority(node, catalog)) {
+            leadership.commitCommand(new MemberCommands.ConfirmJoins(catalog.revision()));
         }
+    }
+
+    /** Asks all workers to apply {@code catalog}, and returns whether a {@link WorkerMajority} has done so. */
+    static boolean updateWorkerMajority(NodeContext node, Catalog catalog) {
         Set<String> informedWorkers = ConcurrentHashMap.newKeySet();
         node.tasks()
                 .mapParallel(
@@ -51,8 +55,6 @@ public final class JoinConfirmer {
                                 informedWorkers.add(worker);
                             }
                         }));
-        if (WorkerMajority.isReached(catalog, informedWorkers::contains)) {
-            leadership.commitCommand(new MemberCommands.ConfirmJoins(catalog.revision()));
-        }
+        return WorkerMajority.isReached(catalog, informedWorkers::contains);
     }
 }

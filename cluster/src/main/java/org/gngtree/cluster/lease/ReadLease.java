@@ -21,6 +21,9 @@ public final class ReadLease {
     /** {@link #DURATION} on a clock that is 10% slow, which is the limit of Linux's tick adjustment. */
     static final Duration LOCAL_DURATION = DURATION.multipliedBy(9).dividedBy(10);
 
+    /** {@link #DURATION} on a clock that is 10% fast. */
+    static final Duration EXPIRY_DELAY = DURATION.multipliedBy(11).dividedBy(10);
+
     private static final Logger LOG = LoggerFactory.getLogger(ReadLease.class);
 
     /** After an expiry has been noticed, reads wait this long for a renewal. Later ones fail at once. */
