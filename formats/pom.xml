@@ -53,6 +53,12 @@
       <artifactId>hardwood-core</artifactId>
       <version>1.0.1.Final</version>
     </dependency>
+    <!-- The time zones of Parquet columns. -->
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>18.3.0</version>
+    </dependency>
     <!-- The metadata of the Parquet files that an export writes. -->
     <dependency>
       <groupId>org.apache.parquet</groupId>

@@ -1,14 +1,19 @@
 """Attributes from sequences and data frames come back unchanged through searches and row reads."""
 
 import datetime
+import json
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
+from conftest import run_gngtree
 
 import gngtree
+from gngtree._dates import parse_date
 
+DATE_CASES = Path(__file__).parents[3] / "formats/src/test/resources/date-cases.txt"
 ROWS = np.array([[0.5], [1.5], [2.5]])
 COLUMNS = {
     "person": ["p7", None, ""],
@@ -62,11 +67,11 @@ def test_searches_return_the_requested_attributes(client, new_dataset):
         ("abc", "one value for each of the 3 rows"),
         ([1, 2, 2.5], r"\[2\] is 2.5"),
         ([1, 2, 2**63], "64-bit integer"),
-        ([True, False, True], r"\[0\] is True"),
         (pd.Series([2**60 + 1, None, 1]), "a float must be an integer below"),
         (pd.to_datetime(["2020-01-01 12:00"] * 3), "a date without a time"),
-        (["a", "b", 3], "the column has the type string"),
-        ([1, 2, "three"], "attribute 'value' in row 2 of chunk 0 is 'three'"),
+        (pd.to_datetime(["2020-01-01 19:00"] * 3).tz_localize("America/New_York"), "not at midnight"),
+        (["25/12/2019", "01/01/2020", None], "either order"),
+        (["2020-01-01", "unknown", None], "is no date"),
         ([None] * 3, "its type is unknown"),
     ],
 )
@@ -75,3 +80,75 @@ def test_refuses_values_that_would_change(new_dataset, values, message):
         new_dataset.import_rows(ROWS, attributes={"value": values})
     with pytest.raises(gngtree.NotFoundError):
         new_dataset.get_status()
+
+
+def test_refuses_text_in_an_integer_column(new_dataset):
+    with pytest.raises(gngtree.ApiError, match="attribute 'value' in row 2 of chunk 0 is 'three'"):
+        new_dataset.import_rows(ROWS, attributes={"value:integer": [1, 2, "three"]})
+
+
+@pytest.mark.usefixtures("environment")
+@pytest.mark.parametrize("source", ["frame", "arrow", "csv", "jsonl", "parquet"])
+def test_one_table_gives_the_same_values_from_every_source(new_dataset, tmp_path, source):
+    days = pd.to_datetime(["2020-01-01", None, "2020-07-01"])
+    frame = pd.DataFrame(
+        {
+            "x": ROWS[:, 0],
+            "key": [1001, np.nan, 7],
+            "person": ["p1", np.nan, "p3"],
+            "flag": [True, False, True],
+            "berlin": days.tz_localize("Europe/Berlin"),
+            "utc": days.tz_localize("UTC"),
+            "written": ["1 January 2020", None, "01.07.2020"],
+            "year_last": ["01/01/2020", None, "01/07/2020"],
+        }
+    )
+    columns = ["key:string", "person", "flag", "berlin", "utc", "written", "year_last:string"]
+    path = tmp_path / f"rows.{source}"
+    if source in ("frame", "arrow"):
+        new_dataset.import_rows(frame if source == "frame" else pa.table(frame), attribute_columns=columns)
+    else:
+        if source == "jsonl":
+            records = frame.astype({"berlin": object, "utc": object}).replace({pd.NaT: None}).to_dict("records")
+            path.write_text("".join(json.dumps(record, default=str) + "\n" for record in records))
+        else:
+            getattr(frame, f"to_{source}")(path, index=False)
+        options = ["--attribute-column", ",".join(columns), "--parse-values=true"]
+        run_gngtree("dataset", "import", new_dataset.name, path, *options)
+
+    assert [type_name for _, type_name in new_dataset.get_status().attribute_columns] == [
+        *["string"] * 3,
+        *["date"] * 3,
+        "string",
+    ]
+    assert [list(new_dataset.get_attributes(row_id).values()) for row_id in range(3)] == [
+        ["1001", "p1", "true", *["2020-01-01"] * 3, "01/01/2020"],
+        [None, None, "false", None, None, None, None],
+        ["7", "p3", "true", *["2020-07-01"] * 3, "01/07/2020"],
+    ]
+
+
+@pytest.mark.usefixtures("environment")
+def test_timestamps_as_strings_equal_those_of_the_command(new_dataset, tmp_path):
+    times = pd.to_datetime(["2020-01-01 13:05:00.0", "2020-01-01 13:05:00.12", "2020-01-01 00:00:00.0"])
+    frame = pd.DataFrame({"x": ROWS[:, 0], "local": times, "zoned": times.tz_localize("Europe/Berlin")})
+    frame.to_parquet(tmp_path / "rows.parquet")
+
+    new_dataset.import_rows(frame, attribute_columns=["local:string", "zoned:string"])
+    run_gngtree("dataset", "import", new_dataset.name, tmp_path / "rows.parquet", "--allow-duplicates")
+
+    assert [list(new_dataset.get_attributes(row_id).values()) for row_id in range(6)] == 2 * [
+        ["2020-01-01T13:05:00", "2020-01-01T12:05:00Z"],
+        ["2020-01-01T13:05:00.12", "2020-01-01T12:05:00.120Z"],
+        ["2020-01-01", "2020-01-01"],
+    ]
+
+
+def test_dates_are_parsed_like_those_of_the_command():
+    for line in DATE_CASES.read_text().splitlines():
+        text, expected = line.split("|")
+        if expected[0].isdigit():
+            assert parse_date(text).isoformat() == expected
+        else:
+            with pytest.raises(ValueError, match=expected):
+                parse_date(text)

@@ -1,16 +1,15 @@
 """The attribute columns of an import: their types, and their values in the form of the HTTP API."""
 
-import datetime
+import re
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Any, NamedTuple, Protocol
 
-import numpy as np
-
+from ._dates import has_date_form
 from ._records import AttributeValue, DatasetStatus, JsonObject
+from ._values import encode_value, normalize_value
 
-_MAX_EXACT_FLOAT = 2**53 - 1
-_INTEGER_RANGE = range(-(2**63), 2**63)
-_SCAN_ROW_COUNT = 4096
+_SAMPLE_ROW_COUNT = 10_000
 
 
 class AttributeTable(Protocol):
@@ -30,16 +29,17 @@ class AttributeColumn(NamedTuple):
         return {"name": self.name, "type": self.type_name}
 
     def encode_values(self, start: int, end: int) -> list[AttributeValue]:
-        """Returns the values of the rows from `start` below `end`. The cluster parses strings by the column's type."""
-        encoded_values = []
-        for row, value in enumerate(_list_values(self.values, start, end), start):
-            type_name, encoded = _encode_cell(value, self.name, row)
-            if type_name not in (None, "string", self.type_name):
-                raise TypeError(
-                    f"attributes[{self.name!r}][{row}] is {value!r}, but the column has the type {self.type_name}"
-                )
-            encoded_values.append(encoded)
-        return encoded_values
+        """Returns the values of the rows from `start` below `end`. The cluster parses the text of an integer."""
+        return [
+            encode_value(value, partial(_describe_cell, self.name, row), self.type_name)
+            for row, value in enumerate(_list_values(self.values, start, end), start)
+        ]
+
+
+def split_declaration(declaration: str) -> tuple[str, str | None]:
+    """Returns the name and the type in `NAME` or `NAME:TYPE`."""
+    parts = re.fullmatch(r"(?is)(.+):(string|integer|date)", declaration)
+    return (declaration, None) if parts is None else (parts[1].strip(), parts[2].lower())
 
 
 def split_table(table: AttributeTable) -> dict[str, Any]:
@@ -54,26 +54,37 @@ def split_table(table: AttributeTable) -> dict[str, Any]:
 def list_attribute_columns(
     named_values: Sequence[tuple[str, Any]], row_count: int, find_status: Callable[[], DatasetStatus | None]
 ) -> list[AttributeColumn]:
-    """Gives each column the type that the dataset has for it, or else that of its first value."""
+    """Gives each column the type that its name declares, or that the dataset has for it, or else that of its values."""
     status = find_status() if named_values else None
     stored_types = () if status is None else status.attribute_columns
     types_by_key = {name.strip().lower(): type_name for name, type_name in stored_types}
     columns = []
-    for name, values in named_values:
+    for declaration, values in named_values:
+        name, declared_type = split_declaration(declaration)
         is_scalar = isinstance(values, str | bytes) or not hasattr(values, "__len__")
         if is_scalar or len(getattr(values, "shape", (0,))) != 1 or len(values) != row_count:
             raise ValueError(f"attributes[{name!r}] must hold one value for each of the {row_count} rows")
-        type_name = types_by_key.get(name.strip().lower()) or _infer_type(name, values)
+        type_name = declared_type or types_by_key.get(name.strip().lower()) or _infer_type(name, values)
         columns.append(AttributeColumn(name, type_name, values))
     return columns
 
 
 def _infer_type(name: str, values: Any) -> str:
-    for start in range(0, len(values), _SCAN_ROW_COUNT):
-        for row, value in enumerate(_list_values(values, start, start + _SCAN_ROW_COUNT), start):
-            if type_name := _encode_cell(value, name, row)[0]:
-                return type_name
-    raise ValueError(f"the new column attributes[{name!r}] has only nulls, so its type is unknown; omit it")
+    """If all values with a digit have the form of a date, the column has dates, and refuses any other value."""
+    for start in range(0, len(values), _SAMPLE_ROW_COUNT):
+        scalars = (
+            normalize_value(value, partial(_describe_cell, name, row))
+            for row, value in enumerate(_list_values(values, start, start + _SAMPLE_ROW_COUNT), start)
+        )
+        sample = [scalar for scalar in scalars if scalar is not None]
+        texts_with_digits = [text for text in map(str, sample) if any(map(str.isdigit, text))]
+        if texts_with_digits and all(map(has_date_form, texts_with_digits)):
+            return "date"
+        if sample:
+            return "integer" if all(isinstance(scalar, int) for scalar in sample) else "string"
+    raise ValueError(
+        f"the new column attributes[{name!r}] has only nulls, so its type is unknown; omit it, or name it 'NAME:TYPE'"
+    )
 
 
 def _list_values(values: Any, start: int, end: int) -> list[object]:
@@ -82,35 +93,5 @@ def _list_values(values: Any, start: int, end: int) -> list[object]:
     return list(part.to_pylist() if hasattr(part, "to_pylist") else part)
 
 
-def _encode_cell(value: object, name: str, row: int) -> tuple[str | None, AttributeValue]:
-    return encode_value(value, lambda: f"attributes[{name!r}][{row}]")
-
-
-def encode_value(value: object, describe_location: Callable[[], str]) -> tuple[str | None, AttributeValue]:
-    """Returns the type, or None for a null, and the JSON value."""
-    if isinstance(value, np.generic):
-        # A datetime64 of nanoseconds would become an integer.
-        value = (value.astype("datetime64[us]") if isinstance(value, np.datetime64) else value).item()
-    if isinstance(value, str):
-        return "string", value
-    if isinstance(value, int) and not isinstance(value, bool) and int(value) in _INTEGER_RANGE:
-        return "integer", int(value)
-    if _is_null(value):
-        return None, None
-    # pandas stores integers as float64 once one is missing.
-    if isinstance(value, float) and value.is_integer() and abs(value) <= _MAX_EXACT_FLOAT:
-        return "integer", int(value)
-    if isinstance(value, datetime.date) and (
-        not isinstance(value, datetime.datetime) or value.timetz() == datetime.time()
-    ):
-        return "date", datetime.date.isoformat(value)
-    raise ValueError(
-        f"{describe_location()} is {value!r}, expected a string, a 64-bit integer, a date without a time, "
-        "or None; a float must be an integer below 2**53"
-    )
-
-
-def _is_null(value: object) -> bool:
-    if isinstance(value, float):
-        return bool(np.isnan(value))
-    return value is None or value is np.ma.masked or type(value).__name__ in ("NAType", "NaTType")
+def _describe_cell(name: str, row: int) -> str:
+    return f"attributes[{name!r}][{row}]"

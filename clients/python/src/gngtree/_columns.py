@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._arrays import check_array
+from ._attributes import split_declaration
 from ._default_vector import is_list_column, select_default_vector
 from ._records import DatasetStatus
 from ._rounding import mark_inexact_integers
@@ -77,7 +78,7 @@ def bind_rows(rows: ArrayLike, options: ColumnOptions, find_status: Callable[[],
         label_column = status.label_column
     label_indexes = _find_columns("rows", names, [] if label_column is None else [label_column])
     attribute_names = _select_attribute_names(options, status)
-    attribute_indexes = _find_columns("rows", names, attribute_names)
+    attribute_indexes = _find_columns("rows", names, [split_declaration(name)[0] for name in attribute_names])
     attributes = list(zip(attribute_names, map(table.select_column, attribute_indexes), strict=True))
     other_indexes = label_indexes + attribute_indexes
     vector_columns = options.vector_columns or _select_vector_columns(
@@ -92,7 +93,8 @@ def bind_rows(rows: ArrayLike, options: ColumnOptions, find_status: Callable[[],
 
 def _select_attribute_names(options: ColumnOptions, status: DatasetStatus | None) -> list[str]:
     """Returns the requested attribute columns, and those of the schema that the caller supplies in no other way."""
-    supplied_keys = set(map(_normalize_name, [*options.attribute_columns, *options.separate_attributes]))
+    declarations = [*options.attribute_columns, *options.separate_attributes]
+    supplied_keys = {_normalize_name(split_declaration(declaration)[0]) for declaration in declarations}
     stored_names = [] if status is None else [name for name, _ in status.attribute_columns]
     return [name for name in stored_names if _normalize_name(name) not in supplied_keys] + list(
         options.attribute_columns

@@ -28,7 +28,7 @@ from ._deletions import (
 from ._errors import NotFoundError
 from ._exports import Export, S3Settings, create_worker_request, download_export, upload_export
 from ._failover import FailoverCaller
-from ._filters import Filter, encode_filter
+from ._filters import Filter, encode_filter, encode_new_values
 from ._generations import KnownGenerations
 from ._import import ImportOptions, LabelSequence, import_rows
 from ._limits import MAX_K
@@ -118,9 +118,10 @@ class Dataset:
             vector_columns: The columns that form the vector. By default they are the schema's, and in a first import
                 the only list, or all columns if each holds a fraction.
             label_column: The column that holds the labels. By default it is the schema's.
-            attribute_columns: Columns to store as attributes, in addition to the schema's.
+            attribute_columns: Columns to store as attributes, in addition to the schema's. A name such as
+                "enrolled:string" declares the type, also in `attributes`.
             attributes: Attribute columns that are not in `rows`, as a dictionary of sequences or as a data frame.
-                A value is a string, a 64-bit integer, a date or None.
+                A value is a string, a 64-bit integer, a Boolean, a date or None.
             column_map: The name in `rows` of each column of the dataset that has another name there.
             allow_integer_columns: Whether the default vector may include columns that hold no fraction.
             file_name: The name under which `list_files` shows these rows.
@@ -181,7 +182,7 @@ class Dataset:
 
         Ids are unchanged. It waits like `delete_rows`, and with `dry_run` only counts the rows.
         """
-        return update_rows(self._caller, self._path, encode_filter(filter), encode_filter(values), dry_run)
+        return update_rows(self._caller, self._path, encode_filter(filter), encode_new_values(values), dry_run)
 
     def get_erasure_status(self) -> ErasureStatus:
         """Tells whether deleted rows are still on a disk, and what keeps them there."""

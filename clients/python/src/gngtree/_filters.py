@@ -1,12 +1,13 @@
 """Filters on labels and attributes."""
 
 from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
 from io import IOBase
 from typing import Any
 
 import numpy as np
 
-from ._attributes import encode_value
+from ._values import encode_value
 
 Filter = Mapping[str, Any]
 
@@ -14,6 +15,11 @@ Filter = Mapping[str, Any]
 def encode_filter(conditions: Filter | None) -> Any:
     """Returns the JSON form of a filter, whose values may be dates and NumPy scalars, in any flat collection."""
     return None if conditions is None else _encode_node(conditions, "filter")
+
+
+def encode_new_values(values: Mapping[str, object]) -> dict[str, Any]:
+    """Returns the JSON form of the values of an update."""
+    return {str(name): encode_value(value, partial("values[{!r}]".format, name)) for name, value in values.items()}
 
 
 def _encode_node(node: object, path: str) -> Any:
@@ -26,7 +32,7 @@ def _encode_node(node: object, path: str) -> Any:
         raise TypeError(f"{path} is a table or a matrix ({type(node).__name__}); select one column")
     if isinstance(node, Iterable) and not isinstance(node, str | bytes | bytearray):
         return [_encode_node(value, f"{path}[{index}]") for index, value in enumerate(_list_operands(node, path))]
-    return encode_value(node, lambda: path)[1]
+    return encode_value(node, lambda: path)
 
 
 def _list_operands(node: Iterable[object], path: str) -> list[object]:

@@ -23,10 +23,11 @@ public record ColumnValues(@JsonValue JsonNode json) {
         }
     }
 
-    /** Converts strings, integers, {@link LocalDate}s and nulls. */
+    /** Converts strings, integers, {@link LocalDate}s and nulls, and other values as an import does. */
     public static ColumnValues fromMap(Map<String, ?> values) {
         ObjectNode json = ApiJson.MAPPER.createObjectNode();
-        values.forEach((name, value) -> json.set(name, ApiJson.MAPPER.valueToTree(value)));
+        values.forEach(
+                (name, value) -> json.set(name, ApiJson.MAPPER.valueToTree(AttributeScalars.normalizeValue(value))));
         return new ColumnValues(json);
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnMap the files' name of a column, by its name in the schema
  * @param attributeColumns attributes beside the schema's, each as {@code NAME} or {@code NAME:TYPE}
+ * @param parseValues needs feature level 2
  */
 public record LoadRequest(
         @JsonProperty(required = true) List<SourceFile> files,
@@ -27,7 +28,8 @@ public record LoadRequest(
         @Nullable String separator,
         @Nullable Boolean unitsRow,
         @Nullable Boolean allowIntegerColumns,
-        @Nullable List<String> attributeColumns) {
+        @Nullable List<String> attributeColumns,
+        @Nullable Boolean parseValues) {
 
     /** Uses the defaults of the other read options. */
     public LoadRequest(
@@ -46,6 +48,7 @@ public record LoadRequest(
                 header,
                 decimalComma,
                 s3,
+                null,
                 null,
                 null,
                 null,

@@ -95,6 +95,16 @@ final class InputOptions {
     Boolean hasQuotes;
 
     @Option(
+            names = "--parse-values",
+            arity = "1",
+            paramLabel = "true|false",
+            description =
+                    "Whether an unquoted NA, True or 123.0 in a label or a string attribute means no value, true and 123,"
+                            + " or is that text. Default: it is refused.")
+    @Nullable
+    Boolean parsesValues;
+
+    @Option(
             names = "--normalize",
             description =
                     "Scale each row to length 1, so that neighbours are ordered by angle. --normalize=false keeps the rows of an HDF5 file that is marked as angular.")
@@ -126,6 +136,7 @@ final class InputOptions {
                 .setHasDecimalComma(hasDecimalComma)
                 .setHasQuotes(hasQuotes)
                 .setHasUnitsRow(hasUnitsRow)
+                .setParsesValues(parsesValues)
                 .setNormalizes(normalizes)
                 .setAllowsRounding(allowsRounding)
                 .setAllowsIntegerColumns(allowsIntegerColumns)

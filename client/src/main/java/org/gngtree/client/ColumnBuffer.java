@@ -6,13 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.AttributeScalars;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the labels and attributes of the chunk that a {@link DatasetImport} is filling. Not thread-safe. */
 final class ColumnBuffer {
+    private final List<AttributeDefinition> definitions;
     private final List<String> attributeNames;
     private List<String> labels = new ArrayList<>();
     private Map<String, List<@Nullable Object>> attributes = new LinkedHashMap<>();
@@ -21,13 +25,12 @@ final class ColumnBuffer {
     private @Nullable Boolean hasLabels;
 
     ColumnBuffer(DatasetSchema schema) {
-        attributeNames = schema.attributeColumns().stream()
-                .map(AttributeDefinition::name)
-                .toList();
+        definitions = schema.attributeColumns();
+        attributeNames = definitions.stream().map(AttributeDefinition::name).toList();
     }
 
-    /** Throws unless {@code columns} has {@code rowCount} values for exactly the columns of the import. */
-    void checkColumns(ChunkColumns columns, int rowCount) {
+    /** Returns the values to store. Throws unless {@code columns} has {@code rowCount} valid values for exactly the columns of the import. */
+    ChunkColumns convertColumns(ChunkColumns columns, int rowCount) {
         Map<String, List<@Nullable Object>> newAttributes = Objects.requireNonNullElse(columns.attributes(), Map.of());
         if (!newAttributes.keySet().equals(Set.copyOf(attributeNames))) {
             throw new IllegalArgumentException(
@@ -41,10 +44,17 @@ final class ColumnBuffer {
         if (hasLabels != null && hasLabels == (newLabels == null)) {
             throw new IllegalArgumentException("an import has labels for all its rows or for none");
         }
+        Map<String, List<@Nullable Object>> converted = new LinkedHashMap<>();
+        for (AttributeDefinition definition : definitions) {
+            converted.put(
+                    definition.name(),
+                    convertValues(definition, Objects.requireNonNull(newAttributes.get(definition.name()))));
+        }
         hasLabels = newLabels != null;
+        return new ChunkColumns(newLabels, converted);
     }
 
-    /** Adds the values of the checked {@code columns} from {@code firstRow} below {@code endRow}. */
+    /** Adds the values of the converted {@code columns} from {@code firstRow} below {@code endRow}. */
     void addRows(ChunkColumns columns, int firstRow, int endRow) {
         if (columns.labels() != null) {
             labels.addAll(columns.labels().subList(firstRow, endRow));
@@ -68,6 +78,19 @@ final class ColumnBuffer {
         labels = new ArrayList<>();
         attributes = new LinkedHashMap<>();
         return columns;
+    }
+
+    private static List<@Nullable Object> convertValues(AttributeDefinition definition, List<@Nullable Object> values) {
+        List<@Nullable Object> converted = new ArrayList<>(values.size());
+        try {
+            values.forEach(value -> converted.add(AttributeScalars.convertValue(definition.type(), value)));
+        } catch (IllegalArgumentException refusal) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "attribute '" + definition.name() + "' at index " + converted.size() + " " + refusal.getMessage(),
+                    refusal);
+        }
+        return converted;
     }
 
     private static void checkSize(String name, List<?> values, int rowCount) {

@@ -79,13 +79,13 @@ public final class DatasetImport implements AutoCloseable {
             throw new IllegalStateException("import " + session.id() + " takes no rows after commitRows or close");
         }
         int valueCount = Math.multiplyExact(rowCount, dimension);
-        chunkColumns.checkColumns(columns, rowCount);
+        ChunkColumns converted = chunkColumns.convertColumns(columns, rowCount);
         checkValues(values, valueCount);
         int offset = 0;
         while (offset < valueCount) {
             int copiedCount = Math.min(valueCount - offset, chunk.remaining());
             chunk.put(values, offset, copiedCount);
-            chunkColumns.addRows(columns, offset / dimension, (offset + copiedCount) / dimension);
+            chunkColumns.addRows(converted, offset / dimension, (offset + copiedCount) / dimension);
             offset += copiedCount;
             if (!chunk.hasRemaining()) {
                 startUpload();

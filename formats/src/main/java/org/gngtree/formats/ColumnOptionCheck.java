@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.ColumnNames;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.PartitionPaths;
 
 /** Refuses a column option that affects no file of a command. One command may mix tables with plain matrices. */
 final class ColumnOptionCheck {
@@ -52,7 +54,10 @@ final class ColumnOptionCheck {
 
     private static void checkIgnoredName(List<InputFile> inputs, String name) throws IOException {
         for (InputFile input : inputs) {
-            if (VectorFormat.requireFormat(input.getLocation()).acceptsColumn(input, name)) {
+            List<String> partitionNames = List.copyOf(
+                    PartitionPaths.parseValues(input.getAbsoluteLocation()).keySet());
+            if (ColumnNames.containsName(partitionNames, name)
+                    || VectorFormat.requireFormat(input.getLocation()).acceptsColumn(input, name)) {
                 return;
             }
         }

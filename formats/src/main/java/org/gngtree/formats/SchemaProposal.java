@@ -12,8 +12,6 @@ import java.util.function.Consumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.DatasetSchema;
-import org.gngtree.core.attributes.AttributeType;
-import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.formats.reader.AttributeValues;
 import org.gngtree.formats.reader.ColumnBinding;
 import org.gngtree.formats.reader.ColumnNames;
@@ -100,11 +98,8 @@ final class SchemaProposal {
                         : columns.defaultScalarNames().size());
         List<Consumer<@Nullable Object>> consumers = new ArrayList<>(
                 Collections.nCopies(columns.values().attributes().size(), _ -> {}));
-        samples.forEach((index, sample) -> consumers.set(index, value -> {
-            // Refuses long texts before they fill the heap.
-            AttributeValues.addValue(new ColumnBuilder(AttributeType.STRING), value);
-            sample.add(value);
-        }));
+        samples.forEach(
+                (index, sample) -> consumers.set(index, value -> sample.add(AttributeValues.convertSample(value))));
         RowBatch batch = new RowBatch(
                 dimension,
                 new float[BATCH_ROW_COUNT * dimension],

@@ -218,6 +218,7 @@ public final class VectorFiles implements RowSource {
         if (schema.isEmpty()) {
             return List.of();
         }
+        Optional<OmittedColumnCheck> columnCheck = OmittedColumnCheck.createCheck(options, schema.get());
         Semaphore mebibytes = new Semaphore(MAX_INSPECTION_MEBIBYTES, /* fair= */ true);
         try {
             List<VectorFile> files = inputs.stream()
@@ -225,9 +226,14 @@ public final class VectorFiles implements RowSource {
                         ReadOptions fileOptions =
                                 selectOptions(input, inputs, options).withSchema(schema.get());
                         try {
-                            return inputs.size() == 1
-                                    ? VectorFile.inspectFile(input, fileOptions)
-                                    : inspectWithinBudget(input, fileOptions, mebibytes);
+                            if (inputs.size() == 1) {
+                                return VectorFile.inspectFile(input, fileOptions);
+                            }
+                            if (columnCheck.isPresent()) {
+                                checkOmittedColumns(input, columnCheck.get(), mebibytes);
+                            }
+                            return runWithinBudget(
+                                    input, fileOptions, mebibytes, () -> VectorFile.inspectFile(input, fileOptions));
                         } catch (IOException exception) {
                             throw new UncheckedIOException(exception);
                         }
@@ -241,14 +247,26 @@ public final class VectorFiles implements RowSource {
         }
     }
 
-    /** A file that exceeds the budget is inspected alone. */
-    private static VectorFile inspectWithinBudget(InputFile input, ReadOptions options, Semaphore mebibytes)
+    private static void checkOmittedColumns(InputFile input, OmittedColumnCheck check, Semaphore mebibytes)
+            throws IOException {
+        if (OmittedColumnCheck.canSupplyColumns(input.getAbsoluteLocation())) {
+            Optional<DatasetSchema> supplied = runWithinBudget(
+                    input,
+                    check.options(),
+                    mebibytes,
+                    () -> SchemaProposal.proposeSchema(input, check.options(), DecoderLimit.HEAP));
+            check.checkSchema(input.getLocation(), supplied.orElse(check.imported()));
+        }
+    }
+
+    /** A file that exceeds the budget is read alone. */
+    private static <T> T runWithinBudget(InputFile input, ReadOptions options, Semaphore mebibytes, IOSupplier<T> read)
             throws IOException {
         long decoderBytes = runWithinBudget(
                 mebibytes,
                 ParquetFooter.estimateBytes(input, DecoderLimit.HEAP),
                 () -> VectorFile.estimateDecoderBytes(input, options, DecoderLimit.HEAP));
-        return runWithinBudget(mebibytes, decoderBytes, () -> VectorFile.inspectFile(input, options));
+        return runWithinBudget(mebibytes, decoderBytes, read);
     }
 
     private static <T> T runWithinBudget(Semaphore mebibytes, long byteCount, IOSupplier<T> read) throws IOException {

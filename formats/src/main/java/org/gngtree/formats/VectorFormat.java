@@ -10,7 +10,7 @@ import org.gngtree.formats.json.JsonLinesReader;
 import org.gngtree.formats.matrix.ElementType;
 import org.gngtree.formats.matrix.FbinFormat;
 import org.gngtree.formats.matrix.FvecsFormat;
-import org.gngtree.formats.matrix.MatrixReader;
+import org.gngtree.formats.matrix.PlainMatrixReader;
 import org.gngtree.formats.numpy.NpyHeader;
 import org.gngtree.formats.numpy.NpzReader;
 import org.gngtree.formats.parquet.ParquetReader;
@@ -69,12 +69,16 @@ public enum VectorFormat {
 
     RowReader openReader(InputFile input, ReadOptions options, DecoderLimit limit) throws IOException {
         return switch (this) {
-            case FBIN -> openMatrix(input, options, file -> FbinFormat.parseLayout(file, ElementType.FLOAT32));
-            case U8BIN -> openMatrix(input, options, file -> FbinFormat.parseLayout(file, ElementType.UINT8));
-            case I8BIN -> openMatrix(input, options, file -> FbinFormat.parseLayout(file, ElementType.INT8));
-            case FVECS -> openMatrix(input, options, file -> FvecsFormat.parseLayout(file, ElementType.FLOAT32));
-            case BVECS -> openMatrix(input, options, file -> FvecsFormat.parseLayout(file, ElementType.UINT8));
-            case NPY -> openMatrix(input, options, NpyHeader::parseLayout);
+            case FBIN ->
+                new PlainMatrixReader(input, options, file -> FbinFormat.parseLayout(file, ElementType.FLOAT32));
+            case U8BIN ->
+                new PlainMatrixReader(input, options, file -> FbinFormat.parseLayout(file, ElementType.UINT8));
+            case I8BIN -> new PlainMatrixReader(input, options, file -> FbinFormat.parseLayout(file, ElementType.INT8));
+            case FVECS ->
+                new PlainMatrixReader(input, options, file -> FvecsFormat.parseLayout(file, ElementType.FLOAT32));
+            case BVECS ->
+                new PlainMatrixReader(input, options, file -> FvecsFormat.parseLayout(file, ElementType.UINT8));
+            case NPY -> new PlainMatrixReader(input, options, NpyHeader::parseLayout);
             case NPZ -> NpzReader.open(input, options);
             case HDF5 -> Hdf5Reader.open(input, options, limit);
             case PARQUET -> ParquetReader.open(input, options, limit);
@@ -108,15 +112,5 @@ public enum VectorFormat {
 
     private boolean matchesExtension(String location) {
         return Arrays.stream(extensions.split(" ", -1)).anyMatch(location.toLowerCase(Locale.ROOT)::endsWith);
-    }
-
-    private static RowReader openMatrix(InputFile input, ReadOptions options, MatrixReader.LayoutParser parser)
-            throws IOException {
-        if (options.labelColumn() != null || !options.attributeColumns().isEmpty()) {
-            throw new InvalidVectorFileException(
-                    input.getLocation(),
-                    "has no labels or attributes; --label-column and --attribute-column need CSV, JSON Lines, Parquet, HDF5 or .npz");
-        }
-        return MatrixReader.open(input, parser);
     }
 }

@@ -121,14 +121,14 @@ class AttributeColumnsTest {
         return LocalFile.describeFile(SampleRows.getResource("schema-attributes." + extension));
     }
 
-    private static ReadOptions selectAttributes(String... names) {
+    static ReadOptions selectAttributes(String... names) {
         return ReadOptions.DEFAULT.toBuilder()
                 .setVectorColumns(List.of("x"))
                 .setAttributeColumns(List.of(names))
                 .build();
     }
 
-    private static List<List<Object>> readAttributes(InputFile input, ReadOptions options) throws IOException {
+    static List<List<Object>> readAttributes(InputFile input, ReadOptions options) throws IOException {
         VectorFile file = VectorFiles.open(List.of(input), options).getFiles().getFirst();
         try (VectorFile.RowCursor cursor = file.openCursor()) {
             return new FileChunks(0, file.rowCount(), 2000)

@@ -140,7 +140,8 @@ final class ChunkTransfer {
                 options.separator(),
                 options.hasUnitsRow(),
                 options.allowsIntegerColumns(),
-                options.attributeColumns());
+                options.attributeColumns(),
+                options.parsesValues());
     }
 
     private static boolean awaitLoad(CompletableFuture<Void> load) throws IOException {

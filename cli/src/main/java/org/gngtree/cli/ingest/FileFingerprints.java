@@ -129,6 +129,10 @@ final class FileFingerprints implements AutoCloseable {
                     options.separator(),
                     options.hasUnitsRow()));
         }
+        // Release 0.5.0 stored the text, as --parse-values=false does.
+        if (Boolean.TRUE.equals(options.parsesValues())) {
+            text += "parse-values";
+        }
         return ContentDigest.digestText(text).substring(0, OPTIONS_DIGEST_LENGTH);
     }
 }

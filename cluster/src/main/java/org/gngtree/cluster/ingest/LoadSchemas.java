@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
@@ -15,14 +16,17 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.formats.OmittedColumnCheck;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.reader.DecoderLimit;
+import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.reader.ValueColumns;
 import org.gngtree.formats.storage.InputFile;
@@ -46,6 +50,11 @@ final class LoadSchemas {
 
     /** Returns the options for the files of {@code request}, after recording their schema in the import. */
     ReadOptions declareSchema(ClientRequest clientRequest, Catalog catalog, Import openImport, LoadRequest request) {
+        if (request.parseValues() != null && catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "parse_values needs feature level 2 on the workers; run 'gngtree cluster finalize-upgrade', or import without --on-workers");
+        }
         DatasetSchema stated = openImport.getSchema();
         DatasetSchema known = openImport.computeDatasetSchema(catalog);
         boolean isFirstImport = !catalog.datasets().containsKey(openImport.dataset());
@@ -74,12 +83,31 @@ final class LoadSchemas {
                             + openImport.id() + " has dimension " + stated.dimension());
         }
         checkAttributeTypes(options, schema);
+        OmittedColumnCheck.createCheck(proposalOptions, schema)
+                .ifPresent(check -> checkOmittedColumns(openImport.id(), request, check));
         if (!schema.equals(stated)) {
             node.catalogClient()
                     .submitCommand(
                             clientRequest.wrapCommand(new ImportCommands.DeclareImportSchema(openImport.id(), schema)));
         }
         return options.withSchema(schema);
+    }
+
+    private void checkOmittedColumns(long importId, LoadRequest request, OmittedColumnCheck check) {
+        S3Access s3Access = SourceReader.convertSettings(request.s3());
+        List<Task> tasks = request.files().stream()
+                .filter(file -> file.rowCount() > 0 && OmittedColumnCheck.canSupplyColumns(file.location()))
+                .map(file -> new Task(List.of(file), check.options(), s3Access))
+                .toList();
+        Function<Task, String> getLocation = task -> task.files().getFirst().location();
+        List<DatasetSchema> schemas = WorkerLossLimit.runTasks(node, importId, PROPOSE, tasks, getLocation);
+        try {
+            for (int index = 0; index < tasks.size(); index++) {
+                check.checkSchema(getLocation.apply(tasks.get(index)), schemas.get(index));
+            }
+        } catch (InvalidVectorFileException refusal) {
+            throw SourceReader.translateFailure(node.getName(), refusal);
+        }
     }
 
     /** Refuses an entry of {@code attribute_columns} whose type differs from that in {@code schema}. */
@@ -120,6 +148,7 @@ final class LoadSchemas {
                 .setHasDecimalComma(request.decimalComma())
                 .setHasQuotes(request.quotes())
                 .setHasUnitsRow(Boolean.TRUE.equals(request.unitsRow()))
+                .setParsesValues(request.parseValues())
                 .setNormalizes(request.normalize())
                 .setAllowsRounding(Boolean.TRUE.equals(request.allowRounding()))
                 .setAllowsIntegerColumns(Boolean.TRUE.equals(request.allowIntegerColumns()));

@@ -38,7 +38,6 @@ public final class Hdf5Reader implements RowReader {
     private final String location;
     private final MonitoredChannel channel;
     private final ArrayBinding binding;
-    private final List<String> siblingPaths;
     private final ElementType elementType;
     private final ByteOrder byteOrder;
     private final int dimension;
@@ -54,10 +53,9 @@ public final class Hdf5Reader implements RowReader {
         this.channel = channel;
         Hdf5Storage storage = Hdf5Storage.open(location, channel);
         Hdf5Hierarchy hierarchy = new Hdf5Hierarchy(location, storage);
-        binding = new ArrayBinding(location, options, hierarchy::hasLink);
+        binding = new ArrayBinding(input, options, hierarchy::hasLink);
         String path = hierarchy.selectMatrixPath(binding.listMatrixNames(), options);
         List<Hdf5Object> objects = hierarchy.resolvePath(path);
-        siblingPaths = hierarchy.listSiblingPaths(path);
         Hdf5Dataset matrix = new Hdf5Dataset(location, path, objects.getLast());
         if (matrix.getRank() != 2) {
             throw matrix.createError("must have the shape (row count, dimension)");
@@ -73,7 +71,7 @@ public final class Hdf5Reader implements RowReader {
         dimension = RowReader.checkDimension(location, matrix.getColumnCount());
         layout = matrix.readLayout();
         List<Hdf5Values> valueDatasets = new ArrayList<>();
-        binding.openValueArrays((name, isLabel) -> {
+        binding.openValueArrays(hierarchy.listSiblingPaths(path), (name, isLabel) -> {
             valueDatasets.add(new Hdf5Values(
                     new Hdf5Dataset(location, name, hierarchy.resolvePath(name).getLast()), rowCount, isLabel));
             return valueDatasets.getLast();
@@ -131,7 +129,7 @@ public final class Hdf5Reader implements RowReader {
 
     @Override
     public FileColumns getColumns(ReadOptions options) {
-        return binding.describeColumns(siblingPaths);
+        return binding.describeColumns();
     }
 
     @Override

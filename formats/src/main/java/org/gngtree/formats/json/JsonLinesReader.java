@@ -2,6 +2,8 @@ package org.gngtree.formats.json;
 
 import java.io.CharConversionException;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -77,6 +79,15 @@ public final class JsonLinesReader extends RecordReader {
 
     /** A number as it is written, which keeps every digit of a label or an attribute. */
     private record NumberText(String text) {
+        /** Also accepts the tokens NaN and Infinity, which Python writes. */
+        Number toNumber() {
+            if (text.chars().allMatch(character -> character == '-' || Character.isDigit(character))) {
+                return new BigInteger(text);
+            }
+            double value = Double.parseDouble(text.replace("INF", "Infinity"));
+            return Double.isNaN(value) || value == Math.rint(value) ? (Number) value : new BigDecimal(text);
+        }
+
         @Override
         public String toString() {
             return text;
@@ -229,7 +240,7 @@ public final class JsonLinesReader extends RecordReader {
             throw createRowError(
                     "has an unpaired surrogate, which is not valid UTF-8, in field '" + columns.names.get(index) + "'");
         }
-        return value;
+        return value instanceof NumberText number ? number.toNumber() : value;
     }
 
     @Override

@@ -5,8 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import org.gngtree.formats.reader.AttributeValues;
-import org.jspecify.annotations.Nullable;
 
 /** Converts the elements of NumPy and HDF5 arrays to labels and attributes. Each method consumes the rest of its buffer. */
 public final class FixedWidthValues {
@@ -21,10 +19,9 @@ public final class FixedWidthValues {
     }
 
     /** Decodes float32 or float64, in which NumPy keeps integers beside nulls. */
-    public static @Nullable Object decodeFloat(ByteBuffer element, ByteOrder byteOrder) {
+    public static Object decodeFloat(ByteBuffer element, ByteOrder byteOrder) {
         element.order(byteOrder);
-        return AttributeValues.convertFloat(
-                element.remaining() == Float.BYTES ? element.getFloat() : element.getDouble());
+        return element.remaining() == Float.BYTES ? (Object) element.getFloat() : (Object) element.getDouble();
     }
 
     /** Removes the null characters with which a string is padded. */

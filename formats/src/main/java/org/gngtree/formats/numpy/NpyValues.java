@@ -55,7 +55,8 @@ final class NpyValues implements ArrayBinding.ValueArray {
     private static boolean isAttributeType(NpyHeader.DataType type) {
         return type.kind() == 'M'
                 ? type.size() == Long.BYTES && TIME_UNITS.containsKey(type.timeUnit())
-                : type.kind() == 'f' && (type.size() == Float.BYTES || type.size() == Double.BYTES);
+                : type.kind() == 'b'
+                        || (type.kind() == 'f' && (type.size() == Float.BYTES || type.size() == Double.BYTES));
     }
 
     @Override
@@ -84,12 +85,14 @@ final class NpyValues implements ArrayBinding.ValueArray {
             }
             case 'S' -> FixedWidthValues.decodeString(element, StandardCharsets.UTF_8);
             case 'f' -> FixedWidthValues.decodeFloat(element, type.byteOrder());
+            case 'b' -> element.get() != 0;
             case 'M' -> {
                 long count = element.order(type.byteOrder()).getLong();
                 // The smallest value is NaT.
                 yield count == Long.MIN_VALUE
                         ? null
-                        : AttributeValues.convertTime(count, Objects.requireNonNull(TIME_UNITS.get(type.timeUnit())));
+                        : AttributeValues.convertTime(
+                                count, Objects.requireNonNull(TIME_UNITS.get(type.timeUnit())), null);
             }
             default -> FixedWidthValues.decodeInteger(element, type.byteOrder(), type.kind() == 'i');
         };

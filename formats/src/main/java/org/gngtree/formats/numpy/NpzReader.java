@@ -38,7 +38,6 @@ public final class NpzReader implements RowReader {
     private final Deque<Closeable> resources;
     private final ZipFile archive;
     private final List<String> names;
-    private final String vectorName;
     private final MatrixReader rows;
     private final ArrayBinding binding;
     private long nextRow;
@@ -48,10 +47,13 @@ public final class NpzReader implements RowReader {
         this.resources = resources;
         archive = registerResource(openArchive(location, registerResource(input.openChannel())));
         names = listArrays(archive);
-        binding = new ArrayBinding(location, options, name -> ColumnNames.containsName(names, name));
-        vectorName = selectArray(options);
+        binding = new ArrayBinding(input, options, name -> ColumnNames.containsName(names, name));
+        String vectorName = selectArray(options);
         rows = openMatrix(vectorName);
         binding.openValueArrays(
+                names.stream()
+                        .filter(name -> !ColumnNames.areEqual(name, vectorName))
+                        .toList(),
                 (name, isLabel) -> new NpyValues(registerResource(openArray(name)), name, rows.countRows(), isLabel));
     }
 
@@ -79,9 +81,7 @@ public final class NpzReader implements RowReader {
 
     @Override
     public FileColumns getColumns(ReadOptions options) {
-        return binding.describeColumns(names.stream()
-                .filter(name -> !ColumnNames.areEqual(name, vectorName))
-                .toList());
+        return binding.describeColumns();
     }
 
     @Override

@@ -9,6 +9,8 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.EnumSet;
 import java.util.UUID;
@@ -21,19 +23,24 @@ import org.jspecify.annotations.Nullable;
 final class ParquetColumn {
     private static final Page EMPTY_PAGE = new Page.IntPage(new int[0], null, null, 0, 0);
 
+    /** The timestamps of Spark and Hive, INT96, are the nanoseconds of the day and the Julian day. */
+    private static final long EPOCH_JULIAN_DAY = 2_440_588;
+
     private final String name;
     private final ColumnSchema schema;
     private final int elementLevel;
     private final ParquetPages pages;
+    private final @Nullable ZoneId zone;
     private final boolean isUnsigned;
     private Page page = EMPTY_PAGE;
     private int valueIndex;
 
     /** {@code elementLevel} is the definition level from which a list has an element, and 0 for a column of scalars. */
-    ParquetColumn(String name, ColumnSchema schema, int elementLevel, ParquetPages pages) {
+    ParquetColumn(String name, ColumnSchema schema, int elementLevel, @Nullable ZoneId zone, ParquetPages pages) {
         this.name = name;
         this.schema = schema;
         this.elementLevel = elementLevel;
+        this.zone = zone;
         this.pages = pages;
         isUnsigned = schema.logicalType() instanceof LogicalType.IntType type && !type.isSigned();
     }
@@ -61,8 +68,18 @@ final class ParquetColumn {
                 || (schema.maxRepetitionLevel() == 0
                         && (findTimeUnit(schema) != null
                                 || schema.logicalType() instanceof LogicalType.NullType
-                                || EnumSet.of(PhysicalType.FLOAT, PhysicalType.DOUBLE, PhysicalType.BOOLEAN)
+                                || EnumSet.of(
+                                                PhysicalType.FLOAT,
+                                                PhysicalType.DOUBLE,
+                                                PhysicalType.BOOLEAN,
+                                                PhysicalType.INT96)
                                         .contains(schema.type())));
+    }
+
+    /** Returns whether the column holds timestamps in UTC, rather than local ones. */
+    static boolean hasZone(ColumnSchema schema) {
+        return schema.type() == PhysicalType.INT96
+                || (schema.logicalType() instanceof LogicalType.TimestampType type && type.isAdjustedToUTC());
     }
 
     private static @Nullable ChronoUnit findTimeUnit(ColumnSchema schema) {
@@ -107,16 +124,24 @@ final class ParquetColumn {
         ChronoUnit timeUnit = findTimeUnit(schema);
         if (timeUnit != null) {
             return AttributeValues.convertTime(
-                    page instanceof Page.IntPage days ? days.get(index) : ((Page.LongPage) page).get(index), timeUnit);
+                    page instanceof Page.IntPage days ? days.get(index) : ((Page.LongPage) page).get(index),
+                    timeUnit,
+                    zone);
+        }
+        if (schema.type() == PhysicalType.INT96) {
+            ByteBuffer bytes =
+                    ByteBuffer.wrap(((Page.ByteArrayPage) page).get(index)).order(ByteOrder.LITTLE_ENDIAN);
+            Instant time = Instant.EPOCH.plusNanos(bytes.getLong());
+            return AttributeValues.convertTime(time.plus(bytes.getInt() - EPOCH_JULIAN_DAY, ChronoUnit.DAYS), zone);
         }
         return switch (page) {
             case Page.IntPage values ->
                 isUnsigned ? Integer.toUnsignedLong(values.get(index)) : (long) values.get(index);
             case Page.LongPage values when isUnsigned -> new BigInteger(Long.toUnsignedString(values.get(index)));
             case Page.LongPage values -> values.get(index);
-            case Page.FloatPage values -> AttributeValues.convertFloat(values.get(index));
-            case Page.DoublePage values -> AttributeValues.convertFloat(values.get(index));
-            case Page.BooleanPage values -> String.valueOf(values.get(index));
+            case Page.FloatPage values -> values.get(index);
+            case Page.DoublePage values -> values.get(index);
+            case Page.BooleanPage values -> values.get(index);
             default -> {
                 ByteBuffer bytes = ByteBuffer.wrap(((Page.ByteArrayPage) page).get(index));
                 yield schema.type() == PhysicalType.BYTE_ARRAY

@@ -219,6 +219,7 @@ public final class ParquetReader extends RecordReader {
                 schema.getName(index),
                 schema.getColumn(index),
                 schema.getElementLevel(index),
+                schema.getZone(index),
                 new ParquetPages(input, decoder, schema.getColumn(index), chunk, getBufferBytes(chunk)));
     }
 

@@ -6,15 +6,19 @@ import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.gngtree.formats.reader.ColumnBinding;
 import org.gngtree.formats.reader.ColumnNames;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.core.JsonToken;
@@ -35,6 +39,8 @@ final class ParquetSchema {
 
     private final BitSet mapFields = new BitSet();
 
+    private final Map<Integer, ZoneId> zonesByColumn = new HashMap<>();
+
     ParquetSchema(String location, FileSchema schema) {
         this.location = location;
         columns = schema.getColumns();
@@ -50,6 +56,12 @@ final class ParquetSchema {
     /** Returns the definition level from which a list has an element, or 0 for a column of scalars. */
     int getElementLevel(int index) {
         return elementLevels[index];
+    }
+
+    /** Returns null unless the column is a bound attribute of timestamps with a zone. */
+    @Nullable
+    ZoneId getZone(int index) {
+        return zonesByColumn.get(index);
     }
 
     String getName(int index) {
@@ -98,6 +110,8 @@ final class ParquetSchema {
                 throw new InvalidVectorFileException(
                         location,
                         "the attribute column '" + names.get(index) + "' must hold strings, integers, UUIDs or dates");
+            } else if (ParquetColumn.hasZone(columns.get(index))) {
+                zonesByColumn.put(index, ArrowTimeZones.findZone(location, metadata, names.get(index)));
             }
         }
         return binding;

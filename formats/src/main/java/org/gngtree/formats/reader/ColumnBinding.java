@@ -145,6 +145,12 @@ public final class ColumnBinding {
         return partitionValues.get(index - table.names.size());
     }
 
+    @Nullable
+    Object getPartitionScalar(int index) {
+        String text = getPartitionValue(index);
+        return text == null ? null : AmbiguousText.parseCell(text, options);
+    }
+
     /** Returns the columns under the schema's names. A column number stands for the label column of any name. */
     FileColumns getFileColumns() {
         String storedLabel = options.schema() == null ? null : options.schema().labelColumn();

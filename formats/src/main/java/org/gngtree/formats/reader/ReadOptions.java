@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasDecimalComma whether the decimal mark of delimited text is a comma; detected if null
  * @param hasQuotes whether {@code "} encloses fields; if null it does, but a field that encloses rows is refused
  * @param hasUnitsRow whether to skip one line without numbers below the header
+ * @param parsesValues whether an {@link AmbiguousText} is a null, a Boolean or an integer, or else a string; refused if null
  * @param normalizes whether to scale each row to length 1; if null, a file marked as not Euclidean is refused
  * @param allowsRounding whether to accept values that float32 changes by 1 or more, or makes equal
  * @param allowsIntegerColumns whether the default vector may include columns without a fraction
@@ -36,6 +37,7 @@ public record ReadOptions(
         @Nullable Boolean hasDecimalComma,
         @Nullable Boolean hasQuotes,
         boolean hasUnitsRow,
+        @Nullable Boolean parsesValues,
         @Nullable Boolean normalizes,
         boolean allowsRounding,
         boolean allowsIntegerColumns,
@@ -93,6 +95,7 @@ public record ReadOptions(
                 .setHasDecimalComma(hasDecimalComma)
                 .setHasQuotes(hasQuotes)
                 .setHasUnitsRow(hasUnitsRow)
+                .setParsesValues(parsesValues)
                 .setNormalizes(normalizes)
                 .setAllowsRounding(allowsRounding)
                 .setAllowsIntegerColumns(allowsIntegerColumns)
@@ -113,6 +116,7 @@ public record ReadOptions(
         private @Nullable Boolean hasDecimalComma;
         private @Nullable Boolean hasQuotes;
         private boolean hasUnitsRow;
+        private @Nullable Boolean parsesValues;
         private @Nullable Boolean normalizes;
         private boolean allowsRounding;
         private boolean allowsIntegerColumns;
@@ -172,6 +176,11 @@ public record ReadOptions(
             return this;
         }
 
+        public Builder setParsesValues(@Nullable Boolean value) {
+            parsesValues = value;
+            return this;
+        }
+
         public Builder setNormalizes(@Nullable Boolean value) {
             normalizes = value;
             return this;
@@ -214,6 +223,7 @@ public record ReadOptions(
                     hasDecimalComma,
                     hasQuotes,
                     hasUnitsRow,
+                    parsesValues,
                     normalizes,
                     allowsRounding,
                     allowsIntegerColumns,

@@ -142,7 +142,7 @@ public abstract class RecordReader implements RowReader {
         }
         scalars.clear();
         for (int index : columns.getValueIndexes()) {
-            scalars.add(columns.isFileColumn(index) ? readScalar(index) : columns.getPartitionValue(index));
+            scalars.add(columns.isFileColumn(index) ? readScalar(index) : columns.getPartitionScalar(index));
         }
         return true;
     }
@@ -166,8 +166,12 @@ public abstract class RecordReader implements RowReader {
             }
         }
         if (valueColumns.label() != null) {
-            Object label = scalars.getLast();
-            batch.labels().add(label == null ? convertNullLabel(valueColumns.label()) : label.toString());
+            try {
+                String label = AttributeValues.convertText(scalars.getLast());
+                batch.labels().add(label == null ? convertNullLabel(valueColumns.label()) : label);
+            } catch (InvalidValueException exception) {
+                throw createRowError(AttributeValues.describeRefusal(valueColumns.label(), exception));
+            }
         }
     }
 

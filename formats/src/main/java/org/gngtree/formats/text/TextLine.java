@@ -2,6 +2,7 @@ package org.gngtree.formats.text;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import org.gngtree.formats.reader.InvalidVectorFileException;
  * @param writtenFields the fields as FastCSV returns them, for which every space is a separator
  * @param fields those fields, with a run of spaces as one separator
  * @param width the number of fields up to the last one that is not blank
+ * @param quotedFields the indexes of those {@code fields} that were enclosed in quotes
  * @param malformedFields the fields that had bytes that are invalid in the file's encoding
  */
 record TextLine(
@@ -23,7 +25,7 @@ record TextLine(
         List<String> writtenFields,
         List<String> fields,
         int width,
-        boolean hasQuotes,
+        BitSet quotedFields,
         Set<String> malformedFields) {
     /** Removes surrounding whitespace, including the no-break spaces of spreadsheets. */
     static String stripField(String field) {
@@ -36,6 +38,10 @@ record TextLine(
             end--;
         }
         return field.substring(start, end);
+    }
+
+    boolean hasQuotes() {
+        return !quotedFields.isEmpty();
     }
 
     /** Returns field {@code index} without surrounding whitespace, or an empty string if the line is shorter. */

@@ -10,12 +10,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.reader.TextInput;
 import org.jspecify.annotations.Nullable;
@@ -86,12 +86,19 @@ final class TextLines implements Closeable {
         }
         CsvRecord next = records.next();
         List<String> writtenFields = next.getFields();
-        List<String> fields = separator == ' '
-                ? IntStream.range(0, writtenFields.size())
-                        .filter(index -> !writtenFields.get(index).isEmpty() || quotedFields.get(index))
-                        .mapToObj(writtenFields::get)
-                        .toList()
-                : writtenFields;
+        List<String> fields = writtenFields;
+        BitSet quotedIndexes = new BitSet(0);
+        if (separator == ' ') {
+            fields = new ArrayList<>();
+            for (int index = 0; index < writtenFields.size(); index++) {
+                if (!writtenFields.get(index).isEmpty() || quotedFields.get(index)) {
+                    quotedIndexes.set(fields.size(), quotedFields.get(index));
+                    fields.add(writtenFields.get(index));
+                }
+            }
+        } else {
+            quotedIndexes.or(quotedFields);
+        }
         int width = fields.size();
         while (width > 0 && TextLine.stripField(fields.get(width - 1)).isEmpty()) {
             width--;
@@ -102,7 +109,7 @@ final class TextLines implements Closeable {
                 writtenFields,
                 fields,
                 width,
-                !quotedFields.isEmpty(),
+                quotedIndexes,
                 Set.copyOf(malformedFields));
     }
 

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.DoubleConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.gngtree.formats.reader.AmbiguousText;
 import org.gngtree.formats.reader.DecimalNumbers;
 import org.gngtree.formats.reader.EmptyFileReader;
 import org.gngtree.formats.reader.InvalidVectorFileException;
@@ -120,7 +121,9 @@ public final class TextReader extends RecordReader {
 
     @Override
     protected @Nullable Object readScalar(int index) throws InvalidVectorFileException {
-        return layout.getParser().parseText(Objects.requireNonNull(row), getRowNumber(), index);
+        TextLine line = Objects.requireNonNull(row);
+        String text = layout.getParser().parseText(line, getRowNumber(), index);
+        return text == null || line.quotedFields().get(index) ? text : AmbiguousText.parseCell(text, options);
     }
 
     @Override

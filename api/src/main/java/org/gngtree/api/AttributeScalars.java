@@ -1,0 +1,124 @@
+package org.gngtree.api;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one conversion of Java values to labels and attributes, which the client and all file readers share. A refusal is an {@link
+ * IllegalArgumentException} whose message completes "the value ...". See journal/one-value-conversion.md.
+ */
+public final class AttributeScalars {
+    /** pandas writes an integer column with nulls as floats. Leading zeros mark an identifier, which must keep them. */
+    private static final Pattern INTEGER = Pattern.compile("(0|-?[1-9]\\d*)(\\.0)?");
+
+    private static final int MAX_QUOTED_LENGTH = 40;
+
+    private AttributeScalars() {}
+
+    /** Returns null, or the {@link String}, {@link Long} or {@link LocalDate} that a column of {@code type} stores. */
+    public static @Nullable Object convertValue(AttributeDefinition.Type type, @Nullable Object value) {
+        Object scalar = normalizeValue(value);
+        if (scalar == null) {
+            return null;
+        }
+        return switch (type) {
+            case STRING -> formatText(scalar);
+            case INTEGER -> scalar instanceof Long ? scalar : (Object) parseInteger(scalar.toString());
+            case DATE -> scalar instanceof LocalDate ? scalar : parseDate(scalar);
+        };
+    }
+
+    /**
+     * Applies the rules that hold for every column type. NaN is null, an integral number is an integer, a Boolean is its text,
+     * and a timestamp at midnight in its own zone is that date. A fraction and any other timestamp keep their values.
+     */
+    public static @Nullable Object normalizeValue(@Nullable Object value) {
+        if (value == null || value instanceof String || value instanceof Long || value instanceof LocalDate) {
+            return value;
+        } else if (value instanceof Number number) {
+            return normalizeNumber(number);
+        } else if (value instanceof Boolean
+                || value instanceof CharSequence
+                || value instanceof Character
+                || value instanceof UUID
+                || value instanceof Enum) {
+            return value.toString();
+        } else if (value instanceof LocalDateTime time) {
+            return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : time;
+        } else if (value instanceof OffsetDateTime time) {
+            return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : time;
+        } else if (value instanceof ZonedDateTime time) {
+            return normalizeValue(time.toOffsetDateTime());
+        } else if (value instanceof Instant time) {
+            return normalizeValue(time.atOffset(ZoneOffset.UTC));
+        }
+        throw createRefusal(
+                value,
+                "a " + value.getClass().getName() + "; expected a string, a number, a Boolean or a java.time date");
+    }
+
+    public static boolean hasIntegerForm(String text) {
+        return INTEGER.matcher(text).matches();
+    }
+
+    static IllegalArgumentException createRefusal(Object value, String problem) {
+        String text = value.toString();
+        return new IllegalArgumentException("is '"
+                + (text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text) + "', "
+                + problem);
+    }
+
+    private static @Nullable Object normalizeNumber(Number number) {
+        if (number instanceof BigInteger integer) {
+            return integer.bitLength() < Long.SIZE ? (Object) integer.longValue() : integer;
+        } else if (number instanceof BigDecimal decimal) {
+            return decimal.stripTrailingZeros().scale() > 0 ? decimal : normalizeNumber(decimal.toBigInteger());
+        }
+        double value = number.doubleValue();
+        if (Math.abs(value) >= 0x1p53) {
+            throw createRefusal(
+                    number, "a float of 2^53 or more, which may have lost digits; write integers or strings");
+        } else if (Double.isNaN(value)) {
+            return null;
+        }
+        return value == Math.rint(value) ? (Object) (long) value : number;
+    }
+
+    /** A timestamp with a zone is written in UTC, so that the texts sort by time. */
+    private static String formatText(Object scalar) {
+        if (scalar instanceof OffsetDateTime time) {
+            return time.toInstant().toString();
+        }
+        return scalar instanceof LocalDateTime time
+                ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time)
+                : scalar.toString();
+    }
+
+    private static long parseInteger(String text) {
+        Matcher parts = INTEGER.matcher(text);
+        try {
+            return Long.parseLong(parts.matches() ? parts.group(1) : "");
+        } catch (NumberFormatException exception) {
+            throw createRefusal(text, "expected a 64-bit integer without leading zeros");
+        }
+    }
+
+    private static LocalDate parseDate(Object scalar) {
+        if (scalar instanceof LocalDateTime || scalar instanceof OffsetDateTime) {
+            throw DateTexts.createRefusal(scalar, DateTexts.TIME_PROBLEM);
+        }
+        return DateTexts.parseDate(scalar.toString());
+    }
+}

@@ -1,0 +1,80 @@
+"""The one conversion of Python values to attribute values. Its rules are those of AttributeScalars.java."""
+
+import datetime
+import uuid
+from collections.abc import Callable
+
+import numpy as np
+
+from ._dates import TIME_PROBLEM, parse_date
+from ._records import AttributeValue
+
+Scalar = str | int | datetime.date | None
+
+_MAX_EXACT_FLOAT = 2**53 - 1
+_INTEGER_RANGE = range(-(2**63), 2**63)
+
+
+def normalize_value(value: object, describe_location: Callable[[], str]) -> Scalar:
+    """Applies the rules that hold for every column type. Only a timestamp that is not at midnight stays a datetime."""
+    if isinstance(value, np.generic):
+        # A datetime64 of nanoseconds would become an integer.
+        value = (value.astype("datetime64[us]") if isinstance(value, np.datetime64) else value).item()
+    if isinstance(value, str):
+        return value
+    if isinstance(value, bool | uuid.UUID):
+        return str(value).lower()
+    if isinstance(value, int) and int(value) in _INTEGER_RANGE:
+        return int(value)
+    if _is_null(value):
+        return None
+    # pandas stores integers as float64 once one is missing.
+    if isinstance(value, float) and value.is_integer() and abs(value) <= _MAX_EXACT_FLOAT:
+        return int(value)
+    if isinstance(value, datetime.datetime) and value.time() == datetime.time():
+        return value.date()
+    if isinstance(value, datetime.date):
+        return value
+    raise ValueError(
+        f"{describe_location()} is {value!r}, expected a string, a 64-bit integer, a Boolean, a date "
+        "or None; a float must be an integer below 2**53"
+    )
+
+
+def encode_value(value: object, describe_location: Callable[[], str], type_name: str | None = None) -> AttributeValue:
+    """Returns the JSON value for a column of the type `type_name`, or of the value's own type if that is None."""
+    scalar = normalize_value(value, describe_location)
+    if scalar is None or (scalar == "" and type_name in ("integer", "date")):
+        return None
+    if type_name == "string":
+        return _format_timestamp(scalar) if isinstance(scalar, datetime.datetime) else str(scalar)
+    try:
+        if isinstance(scalar, datetime.datetime):
+            raise ValueError(TIME_PROBLEM)
+        if type_name == "date" and not isinstance(scalar, datetime.date):
+            scalar = parse_date(str(scalar))
+    except ValueError as problem:
+        advice = "" if type_name is None else "; the import that adds the column can name it 'NAME:string'"
+        raise ValueError(
+            f"{describe_location()} is {value!r}, {problem}; expected a date without a time{advice}"
+        ) from None
+    return scalar.isoformat() if isinstance(scalar, datetime.date) else scalar
+
+
+def _format_timestamp(value: datetime.datetime) -> str:
+    """Returns the text of Java's formatters. A timestamp with a zone is written in UTC, so that the texts sort."""
+    has_zone = value.utcoffset() is not None
+    time = value.astimezone(datetime.timezone.utc).replace(tzinfo=None) if has_zone else value
+    text = time.isoformat(timespec="seconds")
+    fraction = f"{time.microsecond * 1000 + getattr(time, 'nanosecond', 0):09}"
+    # Instant writes groups of three digits, and ISO_LOCAL_DATE_TIME no trailing zero.
+    fraction = (
+        fraction.removesuffix("000").removesuffix("000").removesuffix("000") if has_zone else fraction.rstrip("0")
+    )
+    return text + ("." + fraction if fraction else "") + ("Z" if has_zone else "")
+
+
+def _is_null(value: object) -> bool:
+    if isinstance(value, float):
+        return bool(np.isnan(value))
+    return value is None or value is np.ma.masked or type(value).__name__ in ("NAType", "NaTType")

@@ -1,0 +1,161 @@
+package org.gngtree.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.formats.AttributeColumnsTest.readAttributes;
+import static org.gngtree.formats.AttributeColumnsTest.selectAttributes;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import org.gngtree.formats.reader.ReadOptions;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.LocalFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value does not depend on its format, and one with two readings is refused. {@code write_value_samples.py} writes the samples. */
+class AttributeValuesTest {
+    private static final LocalDate NEW_YEAR = LocalDate.of(2020, 1, 1);
+    private static final List<Object> ENROLLED = Arrays.asList(NEW_YEAR, null, LocalDate.of(2020, 7, 1));
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"jsonl", "parquet"})
+    void typedFormatsNeedNoOption(String extension) throws IOException {
+        assertThat(readAttributes(
+                        describeSample("values." + extension),
+                        selectAttributes("key:string", "person", "flag", "enrolled")))
+                .containsExactly(
+                        Arrays.asList("1001", null, "7"),
+                        Arrays.asList("p1", null, "p3"),
+                        List.of("true", "false", "true"),
+                        ENROLLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NA,", "NaN,", "nan,", "NULL,", "#N/A,", "True,true", "FALSE,false", "123.0,123", "-7.0,-7"})
+    void unquotedTextWithTwoReadingsNeedsTheOption(String text, String parsedValue) throws IOException {
+        InputFile input = writeText("a.csv", "x,key\n0.5,A17\n1.5,\"" + text + "\"\n2.5," + text + "\n");
+        ReadOptions attribute = selectAttributes("key");
+        ReadOptions label = selectAttributes().toBuilder().setLabelColumn("key").build();
+
+        assertThatThrownBy(() -> readAttributes(input, attribute))
+                .hasMessageContainingAll("(line 4)", "'key'", text, "--parse-values");
+        assertThatThrownBy(() -> readLabels(input, label)).hasMessageContainingAll("(line 4)", "--parse-values");
+        assertThat(readAttributes(input, setParsesValues(attribute, true)).getFirst())
+                .containsExactly("A17", text, parsedValue);
+        assertThat(readAttributes(input, setParsesValues(attribute, false)).getFirst())
+                .containsExactly("A17", text, text);
+        assertThat(readLabels(input, setParsesValues(label, true)))
+                .containsExactly("A17", text, parsedValue == null ? "" : parsedValue);
+    }
+
+    @Test
+    void quotesAreTrackedBetweenRunsOfSpaces() throws IOException {
+        InputFile input = writeText("a.txt", "x   a   b\n0.5   \"NA\"   NA\n");
+
+        assertThat(readAttributes(input, setParsesValues(selectAttributes("a:string", "b:string"), true)))
+                .containsExactly(List.of("NA"), Arrays.asList((Object) null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Na", "Null", "None", "true", "1.50", "007.0"})
+    void otherTextIsAString(String text) throws IOException {
+        assertThat(readAttributes(writeText("a.csv", "x,key\n0.5,A17\n1.5," + text + "\n"), selectAttributes("key")))
+                .containsExactly(List.of("A17", text));
+    }
+
+    @Test
+    void partitionValuesAndStringArraysHaveNoTypesEither() throws IOException {
+        for (InputFile input : List.of(
+                writeText("person=NA/a.jsonl", "{\"x\": 0.5}"),
+                describeSample("values.npz"),
+                describeSample("values.hdf5"))) {
+            assertThatThrownBy(() -> readAttributes(input, selectAttributes("person:string")))
+                    .hasMessageContaining("--parse-values");
+        }
+    }
+
+    @Test
+    void jsonNumbersAreConvertedLikeThoseOfParquet() throws IOException {
+        ReadOptions label = selectAttributes().toBuilder().setLabelColumn("key").build();
+
+        assertThat(readLabels(writeText("a.jsonl", "{\"x\":0.5,\"key\":1001.0}\n{\"x\":0.5,\"key\":1e3}"), label))
+                .containsExactly("1001", "1000");
+        assertThatThrownBy(() -> readLabels(writeText("b.jsonl", "{\"x\":0.5,\"key\":NaN}"), label))
+                .hasMessageContaining("null or no value");
+        assertThatThrownBy(() -> readLabels(writeText("c.jsonl", "{\"x\":0.5,\"key\":1.152921504606847e+18}"), label))
+                .hasMessageContaining("may have lost digits");
+    }
+
+    /** The Python client's tests read the same cases. */
+    @ParameterizedTest
+    @CsvFileSource(resources = "/date-cases.txt", delimiter = '|')
+    void textIsADateOrIsRefusedUntilItIsDeclaredAString(String text, String expected) throws IOException {
+        for (InputFile input : List.of(
+                writeText("a.csv", "x,day\n0.5,\"" + text + "\"\n1.5,\n"),
+                writeText("a.jsonl", "{\"x\":0.5,\"day\":\"" + text + "\"}"))) {
+            if (Character.isDigit(expected.charAt(0))) {
+                assertThat(readAttributes(input, selectAttributes("day")).getFirst())
+                        .startsWith(LocalDate.parse(expected));
+            } else {
+                assertThatThrownBy(() -> readAttributes(input, selectAttributes("day")))
+                        .hasMessageContainingAll(expected, "'day:string'");
+            }
+            assertThat(readAttributes(input, selectAttributes("day:string")).getFirst())
+                    .startsWith(text);
+        }
+    }
+
+    @Test
+    void wordAmongDatesIsRefusedButAnIdentifierMakesThemStrings() throws IOException {
+        InputFile dates = writeText("a.csv", "x,day\n0.5,2020-01-31\n1.5,unknown\n");
+        InputFile versions = writeText("b.jsonl", "{\"x\":0.5,\"v\":\"1.2.10\"}\n{\"x\":0.5,\"v\":\"1.2.3\"}");
+
+        assertThatThrownBy(() -> readAttributes(dates, selectAttributes("day")))
+                .hasMessageContainingAll("'unknown'", "'day:string'");
+        assertThat(readAttributes(versions, selectAttributes("v"))).containsExactly(List.of("1.2.10", "1.2.3"));
+    }
+
+    @Test
+    void parquetTimestampIsJudgedInItsOwnZone() throws IOException {
+        InputFile input = describeSample("values-times.parquet");
+
+        assertThat(readAttributes(input, selectAttributes("visit.day", "evening:string", "noon:string")))
+                .containsExactly(List.of(NEW_YEAR), List.of("2020-01-02T00:00:00Z"), List.of("2020-01-01T12:00:00"));
+        for (String name : List.of("evening", "noon")) {
+            assertThatThrownBy(() -> readAttributes(input, selectAttributes(name)))
+                    .hasMessageContainingAll("not at midnight", name + ":string");
+        }
+        assertThat(readAttributes(describeSample("values-int96.parquet"), selectAttributes("enrolled")))
+                .containsExactly(ENROLLED);
+    }
+
+    private static ReadOptions setParsesValues(ReadOptions options, boolean parsesValues) {
+        return options.toBuilder().setParsesValues(parsesValues).build();
+    }
+
+    private InputFile writeText(String name, String text) throws IOException {
+        return SampleRows.writeText(directory.resolve(name), text);
+    }
+
+    private static InputFile describeSample(String name) throws IOException {
+        return LocalFile.describeFile(SampleRows.getResource(name));
+    }
+
+    private static List<String> readLabels(InputFile input, ReadOptions options) throws IOException {
+        VectorFile file = VectorFiles.open(List.of(input), options).getFiles().getFirst();
+        try (VectorFile.RowCursor cursor = file.openCursor()) {
+            return cursor.readRows(0, (int) file.rowCount(), new float[(int) file.rowCount()], 0);
+        }
+    }
+}
