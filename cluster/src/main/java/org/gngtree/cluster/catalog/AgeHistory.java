@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Ages the idempotency keys by one {@link #INTERVAL}, and removes the expired ones with their imports and builds. Age
+ * Ages the idempotency keys and the {@link BackupHolds} by one {@link #INTERVAL}, and removes the expired ones with their imports and builds. Age
  * is the number of these commands, so no wall clock can expire a key early. A repetition counts again, so only the
  * leader issues the command, and does not retry it.
  */
@@ -21,6 +21,8 @@ public record AgeHistory() implements Command {
     public long applyTo(CatalogEditor editor) {
         Set<Long> retainedIds = ageKeys(editor);
         Catalog catalog = editor.getBase();
+        BackupHolds holds = catalog.backupHolds();
+        editor.setBackupHolds(holds == null ? null : holds.advanceAge());
         for (Dataset dataset : catalog.datasets().values()) {
             dataset.versions().forEach(version -> retainedIds.add(version.buildId()));
             Schedule.Run lastRun =

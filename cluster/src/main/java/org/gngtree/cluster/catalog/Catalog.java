@@ -44,6 +44,7 @@ import org.pcollections.TreePMap;
  * @param orphanReports the last report of each member that has sent one
  * @param shardLayouts by the id of a running build or a retained version's build
  * @param tokens the named tokens, by name
+ * @param backupHolds null unless a recent backup holds files
  */
 public record Catalog(
         long revision,
@@ -66,7 +67,8 @@ public record Catalog(
         @Nullable Long unrecordedChange,
         SortedMap<String, OrphanReport> orphanReports,
         SortedMap<Long, ShardLayout> shardLayouts,
-        SortedMap<String, Token> tokens) {
+        SortedMap<String, Token> tokens,
+        @SinceLevel(FeatureLevels.LEVEL_2) @Nullable BackupHolds backupHolds) {
 
     public static final int MAX_REPLICA_COUNT = 3;
 
@@ -93,7 +95,8 @@ public record Catalog(
             null,
             TreePMap.empty(),
             TreePMap.empty(),
-            TreePMap.empty());
+            TreePMap.empty(),
+            null);
 
     /** Converts decoded maps once, so that an unchanged map keeps its identity across revisions. */
     public Catalog {

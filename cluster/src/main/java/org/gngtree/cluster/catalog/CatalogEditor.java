@@ -34,6 +34,7 @@ public final class CatalogEditor {
     private @Nullable RequireRecovery requiredRecovery;
     private @Nullable BeginEpoch epochStart;
     private @Nullable Long unrecordedChange;
+    private @Nullable BackupHolds backupHolds;
     private boolean hasTokenChange;
     private RequestCommands.@Nullable ApplyRequest request;
 
@@ -60,6 +61,7 @@ public final class CatalogEditor {
         requiredRecovery = base.requiredRecovery();
         epochStart = base.epochStart();
         unrecordedChange = base.unrecordedChange();
+        backupHolds = base.backupHolds();
     }
 
     /** Returns the catalog as it was before the command. */
@@ -89,7 +91,8 @@ public final class CatalogEditor {
                 unrecordedChange,
                 orphanReports,
                 shardLayouts,
-                tokens);
+                tokens,
+                backupHolds == null ? null : backupHolds.followChange(base, datasets, blobs));
     }
 
     /** Makes the command need a {@link RecordCommit} if it has added or retired a version, or changed a dataset or a token. */
@@ -111,6 +114,10 @@ public final class CatalogEditor {
         featureLevel = level;
     }
 
+    void setBackupHolds(@Nullable BackupHolds holds) {
+        backupHolds = holds;
+    }
+
     void setMinReplicaCount(int count) {
         minReplicaCount = count;
     }
@@ -121,6 +128,7 @@ public final class CatalogEditor {
 
     void setEpochStart(BeginEpoch start) {
         epochStart = start;
+        backupHolds = null;
         lastId = Math.max(lastId, start.computeNumberFloor());
     }
 

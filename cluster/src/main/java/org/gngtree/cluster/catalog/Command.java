@@ -13,6 +13,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(MemberCommands.RegisterNodes.class),
     @JsonSubTypes.Type(MemberCommands.ConfirmJoins.class),
     @JsonSubTypes.Type(MemberCommands.ExpireLeases.class),
+    @JsonSubTypes.Type(BackupHolds.HoldFiles.class),
     @JsonSubTypes.Type(MemberCommands.InitializeReplicaCount.class),
     @JsonSubTypes.Type(MemberCommands.SetDraining.class),
     @JsonSubTypes.Type(MemberCommands.AddNode.class),

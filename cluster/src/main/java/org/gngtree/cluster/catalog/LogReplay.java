@@ -103,7 +103,8 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 catalog.unrecordedChange(),
                 TreePMap.empty(),
                 TreePMap.empty(),
-                TreePMap.empty());
+                TreePMap.empty(),
+                null);
     }
 
     /**

@@ -7,8 +7,10 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeCluster;
 import org.gngtree.api.RecoveryApi;
+import org.gngtree.cluster.catalog.BackupHolds;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogBackup;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.ClusterAdoption;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -29,6 +31,9 @@ final class NodeRecoveryApi implements RecoveryApi {
 
     @Override
     public byte[] createBackup() {
+        if (node.catalogClient().readLatest().resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
+            node.catalogClient().submitCommand(new BackupHolds.HoldFiles());
+        }
         Catalog catalog = node.catalogClient().readLatest();
         return Tasks.runWithPermit(
                 backupPermit,

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.gngtree.cluster.catalog.BackupHolds;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -93,6 +94,7 @@ final class GarbageCollector {
                 }
                 if (!isReferenced) {
                     file.scheduleDeletion(catalog);
+                    file.isHeld = !isDraining && file.isNeededByBackup(catalog);
                 }
                 unreleasedCount += file.isReleased && !file.mayBecomeReplica(catalog) ? 0 : 1;
                 remaining.put(name, file);
@@ -182,6 +184,9 @@ final class GarbageCollector {
         private boolean isReleased;
         private boolean isReleasedWhenDue;
 
+        /** Whether a backup postpones the deletion. */
+        private boolean isHeld;
+
         Garbage(Catalog catalog, String name) {
             this.name = name;
             isReleased = duplicatesNoInput(catalog);
@@ -202,6 +207,16 @@ final class GarbageCollector {
                     && !BlobKind.ROWS.matchesName(name)
                     && !catalog.blobs().containsKey(name)
                     && !node.tasks().hasElapsed(startNanoTime, DELETION_DELAY);
+        }
+
+        /** A copy of the directories can also miss a listed file that has moved to a worker whose copy was made first. */
+        boolean isNeededByBackup(Catalog catalog) {
+            BackupHolds holds = catalog.backupHolds();
+            return holds != null
+                    && (holds.holdsFile(name)
+                            || (catalog.blobs().containsKey(name)
+                                    && BlobKind.fromName(name).getReplication() == BlobKind.Replication.IRREPLACEABLE
+                                    && !node.tasks().hasElapsed(startNanoTime, BackupHolds.DURATION)));
         }
 
         private boolean duplicatesNoInput(Catalog catalog) {
@@ -227,7 +242,7 @@ final class GarbageCollector {
         }
 
         private boolean isDue() {
-            return isDueAt(node.scheduler().getNanoTime());
+            return !isHeld && isDueAt(node.scheduler().getNanoTime());
         }
 
         private boolean isDueAt(long nanoTime) {
