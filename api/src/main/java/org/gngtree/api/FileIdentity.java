@@ -1,6 +1,7 @@
 package org.gngtree.api;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param vectorDigest identifies the stored vectors, whatever their chunks; null for rows that were sent from memory or
  *     imported before release 0.5.0
  * @param columnDigest likewise for the labels and attributes; also null if there are none
+ * @param state set in replies from release 0.6.0 on, and never stored. {@code removed} is true only for {@link FileState#REMOVED}
  */
 public record FileIdentity(
         long id,
@@ -18,7 +20,8 @@ public record FileIdentity(
         @Nullable String fingerprint,
         List<ChunkChecksums> chunks,
         @Nullable String vectorDigest,
-        @Nullable String columnDigest) {
+        @Nullable String columnDigest,
+        @Nullable FileState state) {
     /** Starts a fingerprint of the form {@code sha256:<digest of the file>:<digest of the read options>}. */
     public static final String CONTENT_FINGERPRINT_PREFIX = "sha256:";
 
@@ -29,9 +32,24 @@ public record FileIdentity(
     /** A relation for {@link #describeConflict}. */
     public static final String OTHER_COLUMNS = "has the same vectors with other labels or attributes";
 
+    /** The step that appends a file in every state of the dataset. With other files, the option would duplicate those. */
+    public static final String FORCED_IMPORT_ADVICE = "import this file alone with --allow-duplicates";
+
     /** The hexadecimal checksums of one chunk. */
     public record ChunkChecksums(
             int rowCount, String rowChecksum, @Nullable String labelChecksum) {}
+
+    /** Creates an identity without a state. */
+    public FileIdentity(
+            long id,
+            String name,
+            boolean removed,
+            @Nullable String fingerprint,
+            List<ChunkChecksums> chunks,
+            @Nullable String vectorDigest,
+            @Nullable String columnDigest) {
+        this(id, name, removed, fingerprint, chunks, vectorDigest, columnDigest, null);
+    }
 
     /** Omits the read options from a fingerprint of the command. Returns any other {@code fingerprint} unchanged. */
     public static String getContentPrefix(String fingerprint) {
@@ -49,11 +67,38 @@ public record FileIdentity(
         return chunks.stream().map(ChunkChecksums::rowCount).toList();
     }
 
-    /** Returns the refusal of the file at {@code location}, which is another version of a held one. {@code relation} says why. */
-    public static String describeConflict(
-            String location, String dataset, long heldId, String heldName, String relation) {
-        return location + ": differs from the imported file " + heldName + ", which " + relation
-                + ". Pass --allow-duplicates to keep both versions. To replace that file, pass --replace if it has the same path,"
-                + " or first run 'gngtree dataset remove-file " + dataset + " --id " + heldId + "'";
+    public FileIdentity withState(FileState newState) {
+        return new FileIdentity(id, name, removed, fingerprint, chunks, vectorDigest, columnDigest, newState);
+    }
+
+    public FileState resolveState() {
+        return Objects.requireNonNullElse(state, removed ? FileState.REMOVED : FileState.PRESENT);
+    }
+
+    /** Returns whether a file with these vectors, but other bytes and other columns, is appended as the corrected version of this one. */
+    public boolean acceptsCorrectedCopy() {
+        return state == FileState.REMOVED_AFTER_CORRECTION && columnDigest != null;
+    }
+
+    /** Returns the refusal of the file at {@code location}, which is another version of this one. {@code relation} says why. */
+    public String describeConflict(String location, String dataset, String relation) {
+        FileState current = resolveState();
+        if (!current.hasRows()) {
+            return location + ": differs from file " + id + " of dataset " + dataset + ", which " + relation
+                    + ". That file " + current.formatPredicate() + ". To append these rows nevertheless, "
+                    + FORCED_IMPORT_ADVICE;
+        }
+        return location + ": differs from the imported file " + name + ", which " + relation
+                + (current == FileState.PRESENT
+                        ? ". Pass --allow-duplicates to keep both versions. To replace that file, pass --replace if it has the same path,"
+                                + " or first run " + formatRemoval(dataset)
+                        : ". That file " + current.formatPredicate() + ". To replace it and discard those edits, run "
+                                + formatRemoval(dataset) + ", and " + FORCED_IMPORT_ADVICE
+                                + ". To keep both versions, omit the removal");
+    }
+
+    /** Returns the quoted command that removes this file. */
+    public String formatRemoval(String dataset) {
+        return "'gngtree dataset remove-file " + dataset + " --id " + id + "'";
     }
 }

@@ -39,7 +39,11 @@ public interface ImportApi {
      * the files that {@link DatasetStatus#matchedFiles} reports as skipped. With {@link ImportRequest#replaceBy}, {@link DeletionApi#getDeletion} for the
      * returned revision tells when no request sees the replaced rows.
      */
-    DatasetStatus commitImport(long importId, int chunkCount);
+    DatasetStatus commitImport(long importId, int chunkCount, CommitRequest request);
+
+    default DatasetStatus commitImport(long importId, int chunkCount) {
+        return commitImport(importId, chunkCount, CommitRequest.DEFAULT);
+    }
 
     /** {@code DELETE /v1/imports/{id}}: discards an uncommitted import. */
     void abortImport(long importId, @Nullable String idempotencyKey);

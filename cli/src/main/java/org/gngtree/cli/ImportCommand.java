@@ -50,6 +50,12 @@ final class ImportCommand implements Callable<Integer> {
     String replaceBy;
 
     @Option(
+            names = "--replace-skipped-rows",
+            description =
+                    "Let --replace-by also delete rows of the listed files that are skipped, as for retakes in a growing directory.")
+    boolean replacesSkippedRows;
+
+    @Option(
             names = "--on-workers",
             description = "Have the workers read the files in parallel. Their " + AllowedSources.ENVIRONMENT_VARIABLE
                     + " must list the shared directory or the S3 endpoint.")
@@ -70,6 +76,9 @@ final class ImportCommand implements Callable<Integer> {
         if (skipsImported && allowsDuplicates) {
             throw new IllegalArgumentException("--skip-imported and --allow-duplicates exclude each other");
         }
+        if (replacesSkippedRows && replaceBy == null) {
+            throw new IllegalArgumentException("--replace-skipped-rows needs --replace-by");
+        }
         FileImport.Settings settings = new FileImport.Settings(
                 dataset,
                 input.getReadOptions(),
@@ -78,6 +87,7 @@ final class ImportCommand implements Callable<Integer> {
                 allowsDuplicates,
                 replacesFiles,
                 replaceBy,
+                replacesSkippedRows,
                 readsOnWorkers);
         try (GngTreeClient client = connection.createClient()) {
             FileImport fileImport = new FileImport(client, console, settings);

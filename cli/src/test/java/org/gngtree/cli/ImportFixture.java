@@ -50,7 +50,15 @@ abstract class ImportFixture {
                             client,
                             console,
                             new FileImport.Settings(
-                                    dataset, ReadOptions.DEFAULT, null, skipsImported, false, false, null, false))
+                                    dataset,
+                                    ReadOptions.DEFAULT,
+                                    null,
+                                    skipsImported,
+                                    false,
+                                    false,
+                                    null,
+                                    false,
+                                    false))
                     .importFiles(inputs);
         }
     }

@@ -401,7 +401,7 @@ class ImportIT {
         Console console =
                 new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
         FileImport.Settings settings =
-                new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false, false, null, false);
+                new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false, false, null, false, false);
         try (GngTreeClient client = createClient()) {
             new FileImport(client, console, settings).importFiles(List.of(files));
         }

@@ -2,6 +2,7 @@ package org.gngtree.client;
 
 import java.util.List;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.DigestRequest;
 import org.gngtree.api.FileIdentity;
@@ -61,11 +62,12 @@ public sealed interface ImportCalls extends ImportApi permits GngTreeClient {
     }
 
     @Override
-    default DatasetStatus commitImport(long importId, int chunkCount) {
+    default DatasetStatus commitImport(long importId, int chunkCount, CommitRequest request) {
         String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
         return getConnection()
                 .getDatasetCaller()
-                .fetchStatus(ApiCall.create("POST", path).withIdempotencyKey(null));
+                .fetchStatus(
+                        ApiCall.create("POST", path).withIdempotencyKey(null).withJson(request));
     }
 
     @Override

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
+import org.gngtree.api.FileState;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.api.MatchedFile;
@@ -37,6 +39,7 @@ public final class FileImport {
             boolean allowsDuplicates,
             boolean replacesFiles,
             @Nullable String replaceBy,
+            boolean replacesSkippedRows,
             boolean readsOnWorkers) {
         LoadRequest.@Nullable S3Settings createS3Settings() {
             return s3Access == null
@@ -91,15 +94,47 @@ public final class FileImport {
     private DatasetStatus appendFiles(VectorFiles files, FileSelection selection, FileFingerprints fingerprints)
             throws IOException {
         files.listMessages().forEach(console::printMessage);
-        return new ResumableImport(client, console, settings, files, fingerprints, selection::getRecordedName)
+        return new ResumableImport(
+                        client,
+                        console,
+                        settings,
+                        files,
+                        fingerprints,
+                        selection::getRecordedName,
+                        createCommitRequest(selection))
                 .completeImport();
+    }
+
+    private CommitRequest createCommitRequest(FileSelection selection) {
+        return settings.replaceBy() == null || settings.replacesSkippedRows()
+                ? CommitRequest.DEFAULT
+                : new CommitRequest(selection.getSkippedFiles().stream()
+                        .map(MatchedFile::fileId)
+                        .toList());
     }
 
     private void reportMatches(List<MatchedFile> files, int inputCount) {
         int heldCount = 0;
+        int editedCount = 0;
         for (MatchedFile file : files) {
             switch (file.outcome()) {
-                case SKIPPED -> heldCount++;
+                case SKIPPED -> {
+                    FileState state = file.state();
+                    if (state == null) {
+                        heldCount++;
+                    } else if (state.hasRows()) {
+                        editedCount++;
+                    } else {
+                        console.printMessage(
+                                "skipped %s, which equals file %d of dataset %s. That file %s. To append these rows again, %s"
+                                        .formatted(
+                                                file.name(),
+                                                file.fileId(),
+                                                settings.dataset(),
+                                                state.formatPredicate(),
+                                                FileIdentity.FORCED_IMPORT_ADVICE));
+                    }
+                }
                 case SKIPPED_AS_REMOVED ->
                     console.printMessage(
                             "skipped %s, which was removed from dataset %s as file %d; to restore it, import it without --skip-imported"
@@ -108,6 +143,11 @@ public final class FileImport {
                     console.printMessage("%s has replaced file %d of dataset %s"
                             .formatted(file.name(), file.fileId(), settings.dataset()));
             }
+        }
+        if (editedCount > 0) {
+            console.printMessage(
+                    "skipped %d of %d files, of which dataset %s has deleted or corrected some rows and keeps the others"
+                            .formatted(editedCount, inputCount, settings.dataset()));
         }
         if (heldCount > 0) {
             console.printMessage("skipped %d of %d files, which dataset %s already holds%s"

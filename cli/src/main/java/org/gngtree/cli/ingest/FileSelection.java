@@ -224,7 +224,12 @@ final class FileSelection {
     }
 
     private void matchRows(VectorFile file) throws IOException {
-        Optional<KnownFiles.RowMatch> match = knownFiles.findByRows(file, _ -> true);
+        // The chunk checksums of a file that was merged can be those after its correction, so the commit compares the
+        // digests.
+        Optional<KnownFiles.RowMatch> match = knownFiles.findByRows(
+                file,
+                known -> !known.acceptsCorrectedCopy()
+                        || knownFiles.listByBytes(file.input()).contains(known));
         if (match.isEmpty()) {
             match = knownFiles.findInOwnColumnOrder(
                     file, known -> known.vectorDigest() == null && !KnownFiles.hasContentFingerprint(known));
@@ -307,10 +312,7 @@ final class FileSelection {
             if (replacedFiles.containsKey(input)) {
                 selectedInputs.add(input);
             } else if (original != null && !replacedIds.contains(original.id())) {
-                skippedFiles.add(new MatchedFile(
-                        input.getLocation(),
-                        original.removed() ? MatchedFile.Outcome.SKIPPED_AS_REMOVED : MatchedFile.Outcome.SKIPPED,
-                        original.id()));
+                skippedFiles.add(MatchedFile.createSkipped(input.getLocation(), original));
             } else if (earlierCopy != null) {
                 messages.add("skipped " + input.getLocation() + ", which is a copy of " + earlierCopy.getLocation());
             } else {
@@ -352,7 +354,6 @@ final class FileSelection {
     }
 
     private IOException createConflict(InputFile input, FileIdentity held, String relation) {
-        return new IOException(FileIdentity.describeConflict(
-                input.getLocation(), settings.dataset(), held.id(), held.name(), relation));
+        return new IOException(held.describeConflict(input.getLocation(), settings.dataset(), relation));
     }
 }

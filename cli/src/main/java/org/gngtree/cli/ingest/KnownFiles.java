@@ -31,7 +31,7 @@ final class KnownFiles {
     KnownFiles(List<FileIdentity> files, FileFingerprints fingerprints) {
         this.fingerprints = fingerprints;
         List<FileIdentity> presentFirst = files.stream()
-                .sorted(Comparator.comparing(FileIdentity::removed))
+                .sorted(Comparator.comparing(FileIdentity::resolveState))
                 .toList();
         filesByContent = presentFirst.stream()
                 .collect(Collectors.groupingBy(
@@ -63,7 +63,8 @@ final class KnownFiles {
         }
         return matches.stream()
                 .min(Comparator.comparing((RowMatch match) -> match.known().removed())
-                        .thenComparing(match -> !match.isCopy()));
+                        .thenComparing(match -> !match.isCopy())
+                        .thenComparing(match -> match.known().resolveState()));
     }
 
     /** Like {@link #findByRows}, but reads the columns of {@code file} as a first import would. */

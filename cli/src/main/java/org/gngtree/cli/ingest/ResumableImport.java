@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
@@ -39,6 +40,7 @@ final class ResumableImport {
     private final FileFingerprints fingerprints;
     private final List<String> names;
     private final ImportRequest request;
+    private final CommitRequest commitRequest;
     private String key;
     private ImportSession session;
 
@@ -49,7 +51,9 @@ final class ResumableImport {
             FileImport.Settings settings,
             VectorFiles files,
             FileFingerprints fingerprints,
-            Function<InputFile, String> getName) {
+            Function<InputFile, String> getName,
+            CommitRequest commitRequest) {
+        this.commitRequest = commitRequest;
         this.client = client;
         this.console = console;
         this.settings = settings;
@@ -98,7 +102,7 @@ final class ResumableImport {
         if (!session.open()) {
             // Identical commands share one import. Repeating its commit succeeds if another has committed it.
             try {
-                return client.commitImport(session.id(), chunkCount);
+                return client.commitImport(session.id(), chunkCount, commitRequest);
             } catch (ApiException failure) {
                 conflict.addSuppressed(failure);
                 throw conflict;
@@ -123,7 +127,7 @@ final class ResumableImport {
         } else {
             transfer.uploadChunks();
         }
-        return client.commitImport(session.id(), transfer.getChunkCount());
+        return client.commitImport(session.id(), transfer.getChunkCount(), commitRequest);
     }
 
     private ImportSession readSession() {

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Set;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileState;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that change datasets and their retained versions. */
@@ -14,14 +16,17 @@ public final class DatasetCommands {
      * Hides a file from later builds. Its chunks stay until no retained version and no earlier build reads them.
      *
      * @param recordsRemoval null in catalog format 2, which keeps no record of the file
+     * @param isCorrected true if the file is {@link FileState#CORRECTED}, and otherwise null
      */
     public record RemoveFile(
             String key,
             String dataset,
             long fileId,
-            @Nullable Boolean recordsRemoval) implements Command {
+            @Nullable Boolean recordsRemoval,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable Boolean isCorrected)
+            implements Command {
         public RemoveFile(String key, String dataset, long fileId) {
-            this(key, dataset, fileId, true);
+            this(key, dataset, fileId, true, null);
         }
 
         @Override
@@ -31,7 +36,10 @@ public final class DatasetCommands {
                 if (!current.input().wasFileIdIssued(fileId, editor.getBase().computeNumberFloor())) {
                     throw new ApiException(ErrorCode.NOT_FOUND, "dataset '" + dataset + "' has no file " + fileId);
                 }
-                DatasetInput input = current.input().removeFiles(Set.of(fileId), editor.getNextId());
+                DatasetInput input = (isCorrected == null
+                                ? current.input()
+                                : current.input().recordCorrectedRemoval(fileId))
+                        .removeFiles(Set.of(fileId), editor.getNextId());
                 editor.putDataset(current.withInput(
                         Boolean.TRUE.equals(recordsRemoval) ? input.recordRemovals(Set.of(fileId)) : input));
                 return 0;

@@ -1,11 +1,13 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileState;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -19,6 +21,8 @@ import org.pcollections.TreePMap;
  * @param compactionCount changes whenever chunks or edit files are replaced
  * @param recoveredOwnerId the operator has decided about the orphaned edit files up to this owner id
  * @param exports the open exports, by the id of the import that stands for each
+ * @param recordedStates by file id, the states that {@link FileStates} cannot derive: {@link FileState#REMOVED_AFTER_CORRECTION}, and
+ *     {@link FileState#CORRECTED} for a correction before an export. Empty at feature level 1
  */
 public record DatasetEdits(
         List<Edit> edits,
@@ -26,12 +30,15 @@ public record DatasetEdits(
         SortedMap<Long, EditedFile> editedFiles,
         long compactionCount,
         long recoveredOwnerId,
-        SortedMap<Long, ExportPin> exports) {
-    static final DatasetEdits NONE = new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty());
+        SortedMap<Long, ExportPin> exports,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, FileState> recordedStates) {
+    static final DatasetEdits NONE =
+            new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty());
 
     public DatasetEdits {
         editedFiles = TreePMap.fromSortedMap(editedFiles);
         exports = TreePMap.fromSortedMap(Objects.requireNonNullElse(exports, TreePMap.empty()));
+        recordedStates = TreePMap.fromSortedMap(Objects.requireNonNullElse(recordedStates, TreePMap.empty()));
     }
 
     /** Returns the revision of the last edit, or {@link SnapshotKey#NO_EDIT}. */
@@ -79,7 +86,13 @@ public record DatasetEdits(
 
     DatasetEdits withEdits(List<Edit> newEdits) {
         return new DatasetEdits(
-                newEdits, acknowledgedRevision, editedFiles, compactionCount, recoveredOwnerId, exports);
+                newEdits,
+                acknowledgedRevision,
+                editedFiles,
+                compactionCount,
+                recoveredOwnerId,
+                exports,
+                recordedStates);
     }
 
     DatasetEdits withAcknowledgement(long revision) {
@@ -89,12 +102,19 @@ public record DatasetEdits(
                 editedFiles,
                 compactionCount,
                 recoveredOwnerId,
-                exports);
+                exports,
+                recordedStates);
     }
 
     DatasetEdits countCompaction() {
         return new DatasetEdits(
-                edits, acknowledgedRevision, editedFiles, compactionCount + 1, recoveredOwnerId, exports);
+                edits,
+                acknowledgedRevision,
+                editedFiles,
+                compactionCount + 1,
+                recoveredOwnerId,
+                exports,
+                recordedStates);
     }
 
     DatasetEdits withRecovery(long ownerId) {
@@ -104,7 +124,8 @@ public record DatasetEdits(
                 editedFiles,
                 compactionCount,
                 Math.max(recoveredOwnerId, ownerId),
-                exports);
+                exports,
+                recordedStates);
     }
 
     /** Adds the export {@code id}, or removes it if {@code pin} is null. */
@@ -116,7 +137,26 @@ public record DatasetEdits(
                 editedFiles,
                 compactionCount,
                 recoveredOwnerId,
-                pin == null ? pins.minus(id) : pins.plus(id, pin));
+                pin == null ? pins.minus(id) : pins.plus(id, pin),
+                recordedStates);
+    }
+
+    /** Sets the recorded state of the file {@code fileId}, or removes it if {@code state} is null. */
+    DatasetEdits withRecordedState(long fileId, @Nullable FileState state) {
+        TreePMap<Long, FileState> states = TreePMap.fromSortedMap(recordedStates);
+        return new DatasetEdits(
+                edits,
+                acknowledgedRevision,
+                editedFiles,
+                compactionCount,
+                recoveredOwnerId,
+                exports,
+                state == null ? states.minus(fileId) : states.plus(fileId, state));
+    }
+
+    /** Like {@link #withEditedFile}, for a file that has lost rows. */
+    DatasetEdits withDeletedRows(InputFile file) {
+        return file.merged() != null ? this : withEditedFile(file).withRecordedState(file.id(), null);
     }
 
     /** Records {@code file} unless it has earlier deletions, or is merged and so has its own records. */
@@ -142,7 +182,8 @@ public record DatasetEdits(
                 TreePMap.fromSortedMap(editedFiles).minusAll(fileIds),
                 compactionCount,
                 recoveredOwnerId,
-                exports);
+                exports,
+                recordedStates);
     }
 
     DatasetEdits dropFileName(long fileId) {
@@ -157,6 +198,7 @@ public record DatasetEdits(
                 TreePMap.fromSortedMap(editedFiles).plus(file.identity().id(), file),
                 compactionCount,
                 recoveredOwnerId,
-                exports);
+                exports,
+                recordedStates);
     }
 }

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.FileIdentity;
+import org.gngtree.api.FileState;
 import org.gngtree.api.ImportedFile;
 import org.jspecify.annotations.Nullable;
 
@@ -60,13 +61,6 @@ public record DatasetInput(
     /** Returns the present and the removed files in id order. One with deleted rows never counts as removed. */
     public List<FileIdentity> listIdentities() {
         return listIdentities(_ -> true);
-    }
-
-    /** Like {@link #listIdentities()}, without the merged rows that have no file name, which no import can repeat. */
-    public List<FileIdentity> listRepeatableIdentities() {
-        return listIdentities(merged -> merged.keyHashes().length > 0).stream()
-                .filter(file -> !MergedFiles.lacksChecksums(file))
-                .toList();
     }
 
     /** Like {@link #listIdentities()}, but decodes only the merged files that pass {@code filter}. */
@@ -238,6 +232,24 @@ public record DatasetInput(
                                 ? file.withEndBuildId(endBuildId)
                                 : file)
                         .toList());
+    }
+
+    /** Prepares the removal of the file {@code fileId}, which has corrected rows, so that no import restores their old values. */
+    DatasetInput recordCorrectedRemoval(long fileId) {
+        return streamPresentFiles()
+                .filter(file -> file.id() == fileId && file.merged() == null)
+                .findFirst()
+                .map(file -> {
+                    DatasetEdits changed = edits.withEditedFile(file);
+                    long importedRowCount = Objects.requireNonNull(
+                                    changed.editedFiles().get(fileId))
+                            .identity()
+                            .countRows();
+                    return withEdits(changed.withRecordedState(
+                            fileId,
+                            file.countLiveRows() == importedRowCount ? FileState.REMOVED_AFTER_CORRECTION : null));
+                })
+                .orElse(this);
     }
 
     DatasetInput recordRemovals(Set<Long> fileIds) {

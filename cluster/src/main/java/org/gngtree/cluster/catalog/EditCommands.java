@@ -172,7 +172,7 @@ public final class EditCommands {
                     files.add(inputFile);
                     continue;
                 }
-                edits = edits.withEditedFile(inputFile);
+                edits = corrected == null ? edits.withDeletedRows(inputFile) : edits.withEditedFile(inputFile);
                 files.add(inputFile.withChunks(inputFile.chunks().stream()
                         .map(chunk -> Optional.ofNullable(matchesByChunk.get(chunk.blobName()))
                                 .map(match -> match.applyTo(chunk, edit))

@@ -133,7 +133,7 @@ public final class ErasureCommands {
                                 applicable.containsKey(chunk) ? applicable.get(chunk).successor : chunk))
                         .toList();
                 if (chunks.stream().mapToLong(Chunk::rowCount).sum() < file.countRows()) {
-                    edits = edits.withEditedFile(file);
+                    edits = edits.withDeletedRows(file);
                 }
                 if (!chunks.isEmpty()) {
                     files.add(file.withChunks(chunks));

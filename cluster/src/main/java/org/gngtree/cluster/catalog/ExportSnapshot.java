@@ -3,12 +3,14 @@ package org.gngtree.cluster.catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
+import org.gngtree.api.FileState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,24 @@ public record ExportSnapshot(long id, ExportPin pin, DatasetSchema schema, List<
                 .toList();
     }
 
+    /** Adds the states that the restored dataset cannot derive, since it has no edit files. A correction after the pin counts too. */
+    public static List<ExportedFile> addStates(List<ExportedFile> files, FileStates states) {
+        return files.stream()
+                .map(file -> file.withState(findRecordedState(file, states)))
+                .toList();
+    }
+
+    private static @Nullable FileState findRecordedState(ExportedFile file, FileStates states) {
+        FileIdentity identity = file.identity();
+        if (Objects.requireNonNullElse(file.mergedRowCount(), file.partCount()) == 0) {
+            FileState recorded = states.getInput().edits().recordedStates().get(identity.id());
+            return recorded == FileState.REMOVED_AFTER_CORRECTION ? recorded : null;
+        }
+        return states.hasCorrection(identity.id(), file.firstRowId(), file.firstRowId() + identity.countRows() - 1)
+                ? FileState.CORRECTED
+                : null;
+    }
+
     private List<ExportedFile> describeMergedFiles(InputFile file, Function<Chunk, long[]> deletedIdLoader) {
         Chunk chunk = file.chunks().getFirst().selectRevision(pin.revision());
         long[] deletedIds = deletedIdLoader.apply(chunk);
@@ -77,7 +97,8 @@ public record ExportSnapshot(long id, ExportPin pin, DatasetSchema schema, List<
                                     remaining.identity(),
                                     member.firstRowId(),
                                     files.isEmpty() ? 1 : 0,
-                                    remaining.storedRowCount()));
+                                    remaining.storedRowCount(),
+                                    null));
         }
         return files;
     }

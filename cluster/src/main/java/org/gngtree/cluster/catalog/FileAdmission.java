@@ -2,6 +2,7 @@ package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
+import org.gngtree.api.FileState;
 import org.gngtree.api.MatchedFile;
 
 /**
@@ -29,9 +31,13 @@ final class FileAdmission {
     private final List<MatchedFile> matchedFiles = new ArrayList<>();
     private final DatasetInput input;
 
-    /** Throws if a file of the complete import {@code source} conflicts with {@code input}. */
-    FileAdmission(DatasetInput input, Import source) {
-        this.input = input;
+    /** Whether a skipped file is attributed to a copy with rows, if there is one. Release 0.5.0 records the first copy. */
+    private final boolean prefersLiveCopies;
+
+    /** Throws if a file of the complete import {@code source} conflicts with those of {@code states}. */
+    FileAdmission(FileStates states, Import source, boolean prefersLiveCopies) {
+        this.input = states.getInput();
+        this.prefersLiveCopies = prefersLiveCopies;
         this.source = source;
         List<PendingFile> files = PendingFile.listFiles(source);
         if (files.stream().anyMatch(PendingFile::hasIdentity)) {
@@ -39,7 +45,7 @@ final class FileAdmission {
                     .flatMapToInt(file -> Arrays.stream(MergedFiles.hashKeys(identifyFile(file))))
                     .sorted()
                     .toArray();
-            for (FileIdentity known : input.listIdentities(merged -> merged.mayContainKey(hashes))) {
+            for (FileIdentity known : states.listIdentities(merged -> merged.mayContainKey(hashes))) {
                 indexFile(known);
                 if (!known.removed()) {
                     presentFilesByName
@@ -105,14 +111,14 @@ final class FileAdmission {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     file.name() + ": dataset '" + source.dataset() + "' holds " + versions.size()
-                            + " files with this path, so --replace is ambiguous; use 'gngtree dataset remove-file --id'"
-                            + " and --allow-duplicates");
-        } else if (input.edits().editedFiles().containsKey(held.id())) {
+                            + " files with this path, so --replace is ambiguous; remove those to replace, as with "
+                            + held.formatRemoval(source.dataset()) + ", and " + FileIdentity.FORCED_IMPORT_ADVICE);
+        } else if (held.state() != FileState.PRESENT) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     file.name()
-                            + ": --replace could restore the rows that were deleted or corrected in the file with this path; if the new contents lack them, run 'gngtree dataset remove-file "
-                            + source.dataset() + " --id " + held.id() + "' and import it again");
+                            + ": --replace could restore the rows that were deleted or corrected in the file with this path; if the new contents lack them, run "
+                            + held.formatRemoval(source.dataset()) + ", and " + FileIdentity.FORCED_IMPORT_ADVICE);
         } else if (replacedFileIds.add(held.id())) {
             matchedFiles.add(new MatchedFile(file.name(), MatchedFile.Outcome.REPLACED, held.id()));
         }
@@ -124,8 +130,11 @@ final class FileAdmission {
                 .flatMap(key -> filesByKey.getOrDefault(key, List.of()).stream())
                 .filter(known -> !replacedFileIds.contains(known.id()))
                 .toList();
-        List<FileIdentity> heldFiles =
-                equalFiles.stream().filter(known -> !known.removed()).toList();
+        List<FileIdentity> heldFiles = equalFiles.stream()
+                .filter(known -> !known.removed() && !isCorrectedCopy(file, known))
+                .sorted(Comparator.comparing(
+                        known -> prefersLiveCopies && !known.resolveState().hasRows()))
+                .toList();
         Optional<FileIdentity> original =
                 heldFiles.stream().filter(held -> isCopy(file, held)).findFirst();
         if (original.isPresent()) {
@@ -171,6 +180,15 @@ final class FileAdmission {
         return hasSameVectors(file, held) && (!hasColumns(file) || (hasColumns(held) && hasSameColumns(file, held)));
     }
 
+    /** The same bytes with other columns were only read with other options, and still have the old values. */
+    private static boolean isCorrectedCopy(FileIdentity file, FileIdentity removed) {
+        return removed.acceptsCorrectedCopy()
+                && file.columnDigest() != null
+                && !isCopy(file, removed)
+                && (file.fingerprint() == null
+                        || !listKeys(removed).contains(FileIdentity.getContentPrefix(file.fingerprint())));
+    }
+
     /** Without digests or the same chunk boundaries, only the row counts can contradict the equal fingerprints. */
     private static boolean hasSameVectors(FileIdentity file, FileIdentity held) {
         if (file.vectorDigest() != null && held.vectorDigest() != null) {
@@ -206,7 +224,6 @@ final class FileAdmission {
                 held.id() > input.lastFileId()
                         ? file.name() + ": differs from " + held.name() + " of the same import, which " + relation
                                 + ". Omit one of them, or pass --allow-duplicates to keep both"
-                        : FileIdentity.describeConflict(
-                                file.name(), source.dataset(), held.id(), held.name(), relation));
+                        : held.describeConflict(file.name(), source.dataset(), relation));
     }
 }

@@ -82,7 +82,7 @@ public record Import(
         Dataset target = Objects.requireNonNullElseGet(
                 catalog.datasets().get(dataset), () -> Dataset.createEmpty(dataset, dimension, Dataset.Tombstone.NONE));
         try {
-            return new FileAdmission(target.input(), this).listAppendedColumnFiles();
+            return new FileAdmission(new FileStates(target.input(), null), this, true).listAppendedColumnFiles();
         } catch (ApiException _) {
             return List.of();
         }
@@ -90,17 +90,32 @@ public record Import(
 
     /** Returns the ids of the merged files of {@code input} that the commit would replace, or nothing if it would be refused. */
     public Set<Long> listReplacedMergedFiles(DatasetInput input) {
-        if (state != State.OPEN || !(labels.isEmpty() || labels.keySet().equals(chunks.keySet()))) {
+        if (!hasPendingFiles()) {
             return Set.of();
         }
         try {
-            return new FileAdmission(input, this)
+            return new FileAdmission(new FileStates(input, null), this, true)
                     .getReplacedFileIds().stream()
                             .filter(fileId -> input.findMergedOwner(fileId).isPresent())
                             .collect(Collectors.toSet());
         } catch (ApiException _) {
             return Set.of();
         }
+    }
+
+    /** Returns the ids of the files for whose sake the commit would skip others, or throws if {@code states} conflict with a file. */
+    public Set<Long> checkAdmission(FileStates states) {
+        return !hasPendingFiles()
+                ? Set.of()
+                : new FileAdmission(states, this, true)
+                        .getMatchedFiles().stream()
+                                .filter(file -> file.outcome() == MatchedFile.Outcome.SKIPPED)
+                                .map(MatchedFile::fileId)
+                                .collect(Collectors.toSet());
+    }
+
+    private boolean hasPendingFiles() {
+        return state == State.OPEN && (labels.isEmpty() || labels.keySet().equals(chunks.keySet()));
     }
 
     Import withSchema(DatasetSchema schema) {

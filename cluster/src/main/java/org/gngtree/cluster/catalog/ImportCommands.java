@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that move an import through its life cycle. */
@@ -269,7 +270,10 @@ public final class ImportCommands {
                 return 0;
             }
             DatasetSchema schema = openImport.computeDatasetSchema(catalog);
-            FileAdmission admission = new FileAdmission(dataset.input(), openImport);
+            FileAdmission admission = new FileAdmission(
+                    new FileStates(dataset.input(), null),
+                    openImport,
+                    catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2);
             editor.putDataset(dataset.withInput(admission.applyTo(editor).withSchemas(List.of(), schema)));
             editor.putImport(openImport.closeAsCommitted(chunkCount, admission.getMatchedFiles()));
             return 0;

@@ -59,6 +59,7 @@ public record Restoration(
                     exported.chunks(),
                     exported.vectorDigest(),
                     exported.columnDigest());
+            edits = edits.withRecordedState(fileId, file.state());
             if (file.mergedRowCount() != null) {
                 firstPart += file.partCount();
                 mergedFilesByPart

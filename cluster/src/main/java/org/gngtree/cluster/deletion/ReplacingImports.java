@@ -7,15 +7,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.catalog.FileStates;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.column.DatasetColumns;
+import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -67,9 +70,9 @@ public final class ReplacingImports {
 
     /**
      * Applies {@code commit} of an import that was open with {@link Import.Options#replaceBy} a moment ago, together with its deletion.
-     * The caller records a refusal that no command has produced.
+     * The caller records a refusal that no command has produced. See {@link CommitRequest} for {@code skippedFileIds}.
      */
-    public void commitImport(ClientRequest request, ImportCommands.CommitImport commit) {
+    public void commitImport(ClientRequest request, ImportCommands.CommitImport commit, Set<Long> skippedFileIds) {
         Map<List<String>, Optional<RowSelector>> selectorsByFiles = new HashMap<>();
         committer.repeatAttempt(catalog -> {
             Import source = catalog.requireImport(commit.importId());
@@ -89,14 +92,39 @@ public final class ReplacingImports {
                                             catalog, source, resolveColumn(replaceBy, source.getSchema()), fileNames))
                             .map(selector -> committer.findMatches(catalog, source.dataset(), selector))
                             .orElse(List.of());
+            EditCommitter.Plan plan = EditCommitter.Plan.createDeletion(matches);
+            if (!matches.isEmpty()) {
+                checkSkippedFiles(catalog, source, skippedFileIds, plan.uniteIds());
+            }
             long baseRevision = catalog.getDatasetRevision(source.dataset());
             return committer.commitPlan(
                     catalog,
                     createDeletion(catalog, source),
-                    EditCommitter.Plan.createDeletion(matches),
+                    plan,
                     deletion -> request.wrapCommand(
                             new EditCommands.CommitReplacement(commit, baseRevision, fileNames, deletion)));
         });
+    }
+
+    /** Throws if {@code deletedIds} include a row of a file that the client or the commit skips, since nothing would replace that row. */
+    private static void checkSkippedFiles(Catalog catalog, Import source, Set<Long> skippedFileIds, IdSet deletedIds) {
+        FileStates states =
+                new FileStates(catalog.requireDataset(source.dataset()).input(), null);
+        Set<Long> fileIds = new HashSet<>(skippedFileIds);
+        fileIds.addAll(source.checkAdmission(states));
+        List<String> names = states.listPresentFiles(fileIds::contains).stream()
+                .filter(file -> deletedIds.intersectsRange(file.firstRowId(), file.lastRowId()))
+                .map(file -> file.identity().name())
+                .toList();
+        if (!names.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "--replace-by " + source.options().replaceBy() + " would delete rows of " + names.getFirst()
+                            + (names.size() > 1 ? " and " + (names.size() - 1) + " more" : "")
+                            + ", which this import skips because dataset '" + source.dataset() + "' holds it."
+                            + " To delete those rows, list only the new files, or pass --replace-skipped-rows."
+                            + " To keep them, list only the files with these values, and pass --allow-duplicates, which appends each again");
+        }
     }
 
     /** Returns the rows that the committed import {@code importId} has replaced, after a brief wait until no node serves them. */

@@ -11,7 +11,9 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ChunkCorrection;
 import org.gngtree.cluster.catalog.ChunkDeletion;
+import org.gngtree.cluster.catalog.DatasetInput;
 import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.cluster.catalog.FileStates;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
@@ -84,6 +86,11 @@ public final class EditCache {
                         .map(ChunkDeletion::editFileName)
                         .distinct()
                         .toList()));
+    }
+
+    /** Returns the exact states of the files of {@code input}, which read the edit files on demand. */
+    public FileStates createFileStates(DatasetInput input) {
+        return new FileStates(input, new EditedRowLoader(this, input.edits()));
     }
 
     /** Frees the files that no chunk refers to any longer. A late query fetches them again. */

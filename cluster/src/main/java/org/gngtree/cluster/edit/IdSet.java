@@ -120,6 +120,18 @@ public final class IdSet {
         return listIds(firstId, lastId).length > lastId - firstId;
     }
 
+    /** Returns whether this set has an id from {@code firstId} to {@code lastId}. */
+    public boolean intersectsRange(long firstId, long lastId) {
+        for (int index = 0; index < segments.length; index++) {
+            long firstOffset = Math.max(0, firstId - toId(index, 0));
+            long endOffset = Math.min(SEGMENT_ID_COUNT, lastId - toId(index, 0) + 1);
+            if (firstOffset < endOffset && bitmaps[index].intersects(firstOffset, endOffset)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public long countIds() {
         return Arrays.stream(bitmaps)
                 .mapToLong(RoaringBitmap::getLongCardinality)

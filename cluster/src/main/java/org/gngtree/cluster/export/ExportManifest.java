@@ -41,6 +41,7 @@ record ExportManifest(
         List<ExportedPart> parts,
         List<ExportedFile> files) {
     static final int FORMAT_INITIAL = 1;
+    static final int FORMAT_FILE_STATES = 2;
     static final Pattern DIGEST_PATTERN = Pattern.compile("[0-9a-f]{64}");
 
     private static final String DIGEST_FIELD = "sha256";
@@ -53,6 +54,11 @@ record ExportManifest(
     /** Indexes are padded, so that the order of the names is that of the ids. */
     static String formatPartName(String exportTag, int index) {
         return String.format(Locale.ROOT, "part-%07d-%s.parquet", index, exportTag);
+    }
+
+    /** Returns the lowest format that can describe {@code files}, so that earlier releases restore what they can. */
+    static int selectFormat(List<ExportedFile> files) {
+        return files.stream().anyMatch(file -> file.state() != null) ? FORMAT_FILE_STATES : FORMAT_INITIAL;
     }
 
     byte[] toBytes() {
@@ -75,9 +81,10 @@ record ExportManifest(
         boolean isConsistent;
         try {
             ObjectNode tree = (ObjectNode) ApiJson.MAPPER.readTree(bytes);
-            if (tree.path("format").asInt(0) != FORMAT_INITIAL) {
-                throw createError(
-                        "has format " + tree.get("format") + ", but this release reads format " + FORMAT_INITIAL);
+            int format = tree.path("format").asInt(0);
+            if (format < FORMAT_INITIAL || format > FORMAT_FILE_STATES) {
+                throw createError("has format " + tree.get("format") + ", but this release reads formats "
+                        + FORMAT_INITIAL + " to " + FORMAT_FILE_STATES);
             }
             manifest = ApiJson.MAPPER.treeToValue(tree.without(DIGEST_FIELD), ExportManifest.class);
             isConsistent = manifest.hasRequiredFields() && manifest.hasValidParts() && manifest.hasValidFiles();
@@ -107,6 +114,7 @@ record ExportManifest(
                         .allMatch(file -> file != null
                                 && file.identity() != null
                                 && file.identity().name() != null
+                                && file.identity().state() == null
                                 && file.identity().chunks() != null
                                 && !file.identity().chunks().contains(null));
     }

@@ -20,8 +20,10 @@ import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.ExportCommands;
 import org.gngtree.cluster.catalog.ExportSnapshot;
+import org.gngtree.cluster.catalog.ExportedFile;
 import org.gngtree.cluster.catalog.ExportedPart;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.ingest.ImportSupervisor;
 import org.gngtree.cluster.membership.NodeContext;
@@ -108,8 +110,12 @@ public final class ExportService {
         }
         Optional<Build.Specification> build = current.findLatestVersion()
                 .map(version -> catalog.requireBuild(version.buildId()).specification());
+        List<ExportedFile> files = snapshot.listFiles(current, edits::listDeletedIds);
+        if (catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
+            files = ExportSnapshot.addStates(files, edits.createFileStates(current.input()));
+        }
         return new ExportManifest(
-                        ExportManifest.FORMAT_INITIAL,
+                        ExportManifest.selectFormat(files),
                         tag,
                         dataset,
                         snapshot.pin().revision(),
@@ -119,7 +125,7 @@ public final class ExportService {
                         build.map(Build.Specification::seed).orElse(null),
                         build.map(Build.Specification::leafSize).orElse(null),
                         parts,
-                        snapshot.listFiles(current, edits::listDeletedIds))
+                        files)
                 .toBytes();
     }
 

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.export;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -84,7 +85,7 @@ public final class RestoreService {
                     .isCommitted()) {
                 ingest.parts().loadParts(request, session.id(), partCount, location);
             }
-            return ingest.imports().commitImport(request, session.id(), partCount);
+            return ingest.imports().commitImport(request, session.id(), partCount, Set.of());
         } catch (ApiException error) {
             // A concurrent attempt of the same request may have committed it.
             if (node.getCatalog().requireImport(session.id()).state().isCommitted()

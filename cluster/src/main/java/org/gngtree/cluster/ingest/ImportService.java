@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
@@ -48,9 +50,11 @@ public final class ImportService {
     private final NodeContext node;
     private final CatalogClient catalogClient;
     private final ImportChecker checker;
+    private final AdmissionService admission;
     private final ReplacingImports replacements;
 
-    ImportService(NodeContext node, ImportChecker checker, ReplacingImports replacements) {
+    ImportService(NodeContext node, ImportChecker checker, AdmissionService admission, ReplacingImports replacements) {
+        this.admission = admission;
         this.replacements = replacements;
         this.checker = checker;
         this.node = node;
@@ -147,8 +151,11 @@ public final class ImportService {
         return List.of(catalogClient.callLeader(ImportSupervisor.LIST, true));
     }
 
-    /** Commits an import and returns its dataset. If chunks are lost, it drops them from the import and is refused. */
-    public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount) {
+    /**
+     * Commits an import and returns its dataset. If chunks are lost, it drops them from the import and is refused. See {@link
+     * CommitRequest} for {@code skippedFileIds}.
+     */
+    public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount, Set<Long> skippedFileIds) {
         int lostFileCount = runRecordingRefusal(request, () -> {
             int droppedFileCount = checker.dropLostChunks(importId);
             // The check has read the latest catalog.
@@ -158,15 +165,7 @@ public final class ImportService {
         try {
             new FileRegrouper(node)
                     .isolateReplacedFiles(catalogClient.getCatalog().requireImport(importId));
-            var commit = new ImportCommands.CommitImport(importId, chunkCount);
-            if (catalogClient.getCatalog().requireImport(importId).options().replaceBy() == null) {
-                catalogClient.submitCommand(request.wrapCommand(commit));
-            } else {
-                runRecordingRefusal(request, () -> {
-                    replacements.commitImport(request, commit);
-                    return true;
-                });
-            }
+            submitCommit(request, new ImportCommands.CommitImport(importId, chunkCount), skippedFileIds);
         } catch (ApiException error) {
             if (lostFileCount == 0 || error.getCode() != ErrorCode.CONFLICT) {
                 throw error;
@@ -179,8 +178,37 @@ public final class ImportService {
         }
         Long deletedRowCount = replacements.awaitReplacement(importId).orElse(null);
         return describeDataset(importId)
-                .withCommitResult(
-                        catalogClient.getCatalog().requireImport(importId).matchedFiles(), deletedRowCount);
+                .withCommitResult(admission.listMatchedFiles(catalogClient.getCatalog(), importId), deletedRowCount);
+    }
+
+    private void submitCommit(ClientRequest request, ImportCommands.CommitImport commit, Set<Long> skippedFileIds) {
+        Catalog catalog = catalogClient.getCatalog();
+        Import source = catalog.requireImport(commit.importId());
+        boolean isUndecided = source.state() == Import.State.OPEN
+                && request.findRefusal(catalog).isEmpty();
+        try {
+            if (isUndecided) {
+                runRecordingRefusal(request, () -> {
+                    admission.checkFiles(catalog, source, commit.chunkCount());
+                    return true;
+                });
+            }
+            if (source.options().replaceBy() == null) {
+                catalogClient.submitCommand(request.wrapCommand(commit));
+            } else {
+                runRecordingRefusal(request, () -> {
+                    replacements.commitImport(request, commit, skippedFileIds);
+                    return true;
+                });
+            }
+        } catch (ApiException error) {
+            // A concurrent attempt may have passed the checks outside the catalog before their refusal was recorded.
+            Integer committedCount =
+                    catalogClient.getCatalog().requireImport(source.id()).committedChunkCount();
+            if (!isUndecided || !Refusal.isDefinite(error) || !Objects.equals(committedCount, commit.chunkCount())) {
+                throw error;
+            }
+        }
     }
 
     /** Runs {@code action}, which can refuse {@code request} without a command, and records such a refusal. */

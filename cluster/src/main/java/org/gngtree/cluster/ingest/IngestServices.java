@@ -2,6 +2,7 @@ package org.gngtree.cluster.ingest;
 
 import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.deletion.ReplacingImports;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
@@ -10,6 +11,7 @@ import org.gngtree.formats.storage.AllowedSources;
 /** The components of a node that import rows. */
 public record IngestServices(
         ImportService imports,
+        AdmissionService admission,
         UploadService uploads,
         FileLoader fileLoader,
         FileDigester fileDigester,
@@ -24,14 +26,17 @@ public record IngestServices(
             BlobReplicator replicator,
             ColumnFileStore columnStore,
             AllowedSources sources,
-            ReplacingImports replacements) {
+            ReplacingImports replacements,
+            EditCache edits) {
         ImportChecker checker = new ImportChecker(node, store);
-        ImportService imports = new ImportService(node, checker, replacements);
+        AdmissionService admission = new AdmissionService(edits);
+        ImportService imports = new ImportService(node, checker, admission, replacements);
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
         SourceReader sourceReader = new SourceReader(node, sources);
         UploadService uploads = new UploadService(node, imports, chunkWriter, columnStore);
         return new IngestServices(
                 imports,
+                admission,
                 uploads,
                 new FileLoader(node, imports, sourceReader, chunkWriter, columnStore),
                 new FileDigester(node, sourceReader),

@@ -182,7 +182,8 @@ public final class ClusterNode {
                 replicator,
                 columnStore,
                 runtime.importSources(),
-                new ReplacingImports(node, transfer, editCommitter));
+                new ReplacingImports(node, transfer, editCommitter),
+                edits);
         exports = new ExportService(node, new PartEncoder(node, transfer, edits), edits);
         api = CompositeApi.combineImplementations(
                 new NodeExportApi(node, exports, ingest),

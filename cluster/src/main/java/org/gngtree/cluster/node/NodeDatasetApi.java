@@ -1,13 +1,22 @@
 package org.gngtree.cluster.node;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.gngtree.api.DatasetApi;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileState;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.catalog.DatasetInput;
+import org.gngtree.cluster.catalog.Refusal;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.erasure.FileRegrouper;
 import org.gngtree.cluster.membership.CatalogClient;
@@ -123,13 +132,30 @@ final class NodeDatasetApi implements DatasetApi {
 
     @Override
     public DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey) {
+        // Once the file has a chunk of its own, the catalog records each further correction of it.
         new FileRegrouper(node).isolateFile(dataset, fileId);
-        writes.submitRequest(
-                idempotencyKey,
-                key -> new DatasetCommands.RemoveFile(key, dataset, fileId),
-                "remove-file",
-                dataset,
-                fileId);
+        Catalog catalog = node.getCatalog();
+        Optional<DatasetInput> correctedInput = Optional.ofNullable(
+                        catalog.datasets().get(dataset))
+                .map(Dataset::input)
+                .filter(input -> edits.createFileStates(input).listPresentFiles(id -> id == fileId).stream()
+                        .anyMatch(file -> file.identity().state() == FileState.CORRECTED));
+        boolean recordsCorrection =
+                correctedInput.isPresent() && catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+        Function<String, Command> commandFactory =
+                key -> new DatasetCommands.RemoveFile(key, dataset, fileId, true, recordsCorrection ? true : null);
+        Object[] parameters = {"remove-file", dataset, fileId};
+        if (!recordsCorrection
+                && correctedInput
+                        .filter(input -> !input.edits().editedFiles().containsKey(fileId))
+                        .isPresent()) {
+            String message =
+                    "file " + fileId + " has corrected rows, which a later import would revert at feature level 1;"
+                            + " run 'gngtree cluster finalize-upgrade' first";
+            writes.refuseRequest(idempotencyKey, commandFactory, new Refusal(ErrorCode.CONFLICT, message), parameters);
+        } else {
+            writes.submitRequest(idempotencyKey, commandFactory, parameters);
+        }
         return node.getCatalog().describeDataset(dataset);
     }
 

@@ -1,7 +1,10 @@
 package org.gngtree.cluster.node;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.DigestRequest;
 import org.gngtree.api.FileIdentity;
@@ -16,6 +19,7 @@ import org.gngtree.cluster.catalog.RequestCommands;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Arguments;
 import org.jspecify.annotations.Nullable;
 
 /** A node's implementation of {@link ImportApi}. */
@@ -73,9 +77,15 @@ final class NodeImportApi implements ImportApi {
     }
 
     @Override
-    public DatasetStatus commitImport(long importId, int chunkCount) {
+    public DatasetStatus commitImport(long importId, int chunkCount, CommitRequest request) {
+        List<Long> skippedFileIds = Objects.requireNonNullElse(request.skippedFileIds(), List.of());
+        skippedFileIds.forEach(id -> Arguments.checkPresent("each of skipped_file_ids", id));
         return ingest.imports()
-                .commitImport(writes.identifyImportStep("commit", importId, chunkCount), importId, chunkCount);
+                .commitImport(
+                        writes.identifyImportStep("commit", importId, chunkCount),
+                        importId,
+                        chunkCount,
+                        Set.copyOf(skippedFileIds));
     }
 
     @Override
@@ -96,6 +106,6 @@ final class NodeImportApi implements ImportApi {
 
     @Override
     public List<FileIdentity> listFileIdentities(String dataset) {
-        return catalogClient.readLatest().requireDataset(dataset).input().listRepeatableIdentities();
+        return ingest.admission().listIdentities(catalogClient.readLatest().requireDataset(dataset));
     }
 }

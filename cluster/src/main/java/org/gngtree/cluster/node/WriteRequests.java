@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.RequestContext;
@@ -25,6 +26,18 @@ final class WriteRequests {
         return node.catalogClient()
                 .submitCommand(
                         ClientRequest.create(resolveRequestId(key), parameters).wrapCommand(commandFactory.apply(key)));
+    }
+
+    /** Like {@link #submitRequest}, but throws {@code refusal} unless an earlier attempt has used the key. */
+    void refuseRequest(
+            @Nullable String clientKey,
+            Function<String, Command> commandFactory,
+            Refusal refusal,
+            Object... parameters) {
+        String key = resolveKey(clientKey);
+        node.catalogClient()
+                .submitCommand(ClientRequest.create(resolveRequestId(key), parameters)
+                        .refuseCommand(commandFactory.apply(key), refusal));
     }
 
     /** Identifies a write that is idempotent by itself, so that its key only makes a refusal final. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DigestRequest;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportApi;
@@ -67,7 +68,10 @@ final class ImportRoutes {
                 Route.createJson("GET /v1/imports", _ -> Map.of("imports", api.listImports())),
                 Route.createJson(
                         "POST /v1/imports/{id}/commit?chunk_count",
-                        request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),
+                        request -> api.commitImport(
+                                request.getLong("id"),
+                                request.getInt("chunk_count"),
+                                request.readJson(CommitRequest.class, ImportRequest.MAX_JSON_BYTES))),
                 Route.createEmpty(
                         "DELETE /v1/imports/{id}",
                         request -> api.abortImport(request.getLong("id"), request.getIdempotencyKey())));

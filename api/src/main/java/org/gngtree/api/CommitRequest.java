@@ -1,0 +1,14 @@
+package org.gngtree.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The optional body of a commit.
+ *
+ * @param skippedFileIds the dataset's files that the client has omitted from the import, because it has equal ones. The commit is refused if
+ *     {@link ImportRequest#replaceBy} would delete a row of one
+ */
+public record CommitRequest(@Nullable List<Long> skippedFileIds) {
+    public static final CommitRequest DEFAULT = new CommitRequest(null);
+}

@@ -1,0 +1,62 @@
+package org.gngtree.cluster.ingest;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.api.MatchedFile;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.edit.EditCache;
+import org.jspecify.annotations.Nullable;
+
+/** Compares imports with the exact states of a dataset's files, which need the edit files that a command cannot read. Thread-safe. */
+public final class AdmissionService {
+    private final EditCache edits;
+
+    AdmissionService(EditCache edits) {
+        this.edits = edits;
+    }
+
+    /** Returns the files that an import can repeat, with their states. */
+    public List<FileIdentity> listIdentities(Dataset dataset) {
+        return edits.createFileStates(dataset.input()).listRepeatableIdentities();
+    }
+
+    /** Throws if a file of the open import {@code source} conflicts with the dataset. Leaves an incomplete import to the command. */
+    void checkFiles(Catalog catalog, Import source, int chunkCount) {
+        Dataset target = catalog.datasets().get(source.dataset());
+        if (target != null
+                && source.options().restoration() == null
+                && source.chunks().size() == chunkCount) {
+            source.computeDatasetSchema(catalog);
+            source.checkAdmission(edits.createFileStates(target.input()));
+        }
+    }
+
+    /** Returns {@link Import#matchedFiles} with the states of the files for whose sake others were skipped. */
+    @Nullable
+    List<MatchedFile> listMatchedFiles(Catalog catalog, long importId) {
+        Import source = catalog.requireImport(importId);
+        List<MatchedFile> matches = source.matchedFiles();
+        if (matches == null || matches.stream().noneMatch(AdmissionService::isSkipped)) {
+            return matches;
+        }
+        Map<Long, FileIdentity> filesById = listIdentities(catalog.requireDataset(source.dataset())).stream()
+                .collect(Collectors.toMap(FileIdentity::id, Function.identity()));
+        return matches.stream()
+                .map(match -> {
+                    FileIdentity original = filesById.get(match.fileId());
+                    return isSkipped(match) && original != null && !original.removed()
+                            ? MatchedFile.createSkipped(match.name(), original)
+                            : match;
+                })
+                .toList();
+    }
+
+    private static boolean isSkipped(MatchedFile match) {
+        return match.outcome() == MatchedFile.Outcome.SKIPPED;
+    }
+}

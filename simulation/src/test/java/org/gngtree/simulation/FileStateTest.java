@@ -1,0 +1,173 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.util.List;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.CommitRequest;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.api.FileState;
+import org.gngtree.api.MatchedFile;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.Client;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Follows the states of 16 small files, which the leader merges. Person n owns file n + 1, apart from the first row of file 3. */
+class FileStateTest {
+    private static final int FILE_COUNT = 16;
+    private static final int FILE_CHUNK_COUNT = 4;
+    private static final int CHUNK_ROW_COUNT = 5;
+    private static final int FILE_ROW_COUNT = FILE_CHUNK_COUNT * CHUNK_ROW_COUNT;
+
+    private FeatureLevels installedLevels = FeatureLevels.SUPPORTED;
+    private final DeletionScenario scenario = new DeletionScenario(
+                    new ScriptedCluster((descriptor, settings, runtime, log) -> {
+                        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, installedLevels);
+                        node.start();
+                        return node.getApi();
+                    }))
+            .setChunkRowCount(CHUNK_ROW_COUNT);
+    private final Client client = scenario.client;
+
+    @ParameterizedTest(name = "edited before the merge: {0}")
+    @ValueSource(booleans = {true, false})
+    void statesSurviveMergingErasureSplittingAndExport(boolean editsFirst) {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, editsFirst ? 8 : FILE_COUNT + 1);
+            if (!editsFirst) {
+                awaitCompaction();
+            }
+            scenario.updatePerson("p1", "corrected", null);
+            scenario.updatePerson("p3", "corrected", null);
+            scenario.deletePersons("guest");
+            if (editsFirst) {
+                importFiles(8, FILE_COUNT + 1);
+            }
+            awaitCompaction();
+            scenario.deletePersons("p4");
+            scenario.removeFile(4);
+            scenario.removeFile(6);
+            FileState[] expectedStates = {
+                FileState.PRESENT,
+                FileState.CORRECTED,
+                FileState.PARTLY_DELETED,
+                FileState.REMOVED_AFTER_CORRECTION,
+                FileState.DELETED,
+                FileState.REMOVED,
+                FileState.PRESENT
+            };
+
+            assertThat(listStates(DATASET)).startsWith(expectedStates);
+            assertThatThrownBy(() -> replaceFile("p1.csv")).hasMessageContaining("--replace could restore");
+            assertThat(repeatFile(3).matchedFiles())
+                    .containsExactly(new MatchedFile(
+                            "p3.csv", MatchedFile.Outcome.SKIPPED, 4, FileState.REMOVED_AFTER_CORRECTION));
+            scenario.restoreDataset("copy", scenario.exportDataset(() -> {}));
+            assertThat(listStates("copy")).startsWith(expectedStates);
+            client.callWithRetries("remove", api -> api.removeFile("copy", 2, "remove"));
+            assertThat(listStates("copy").get(1)).isEqualTo(FileState.REMOVED_AFTER_CORRECTION);
+        });
+    }
+
+    @Test
+    void deletionInARetainedVersionReachesARemovedFile() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, 3);
+            scenario.buildVersion();
+            scenario.updatePerson("p2", "corrected", null);
+            scenario.removeFile(3);
+            assertThat(listStates(DATASET)).endsWith(FileState.REMOVED_AFTER_CORRECTION);
+
+            scenario.deletePersons("guest");
+
+            assertThat(listStates(DATASET)).endsWith(FileState.DELETED);
+        });
+    }
+
+    @Test
+    void correctionAtFeatureLevel1IsProtectedBeforeAndAfterTheUpgrade() {
+        installedLevels = new FeatureLevels(1, 1);
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, FILE_COUNT);
+            awaitCompaction();
+            scenario.updatePerson("p1", "corrected", null);
+            awaitCompaction();
+            assertThatThrownBy(() -> replaceFile("p1.csv")).hasMessageContaining("--replace could restore");
+            assertThatThrownBy(() -> scenario.removeFile(2)).hasMessageContaining("finalize-upgrade");
+
+            installedLevels = FeatureLevels.SUPPORTED;
+            scenario.cluster.getNodes().forEach(node -> {
+                node.getMachine().cutPower();
+                scenario.cluster.startNode(node);
+            });
+            scenario.scripted.convergence.waitUntilResolved(
+                    "registration",
+                    () -> client.callWithRetries("status", ClusterApi::getUpgradeStatus).nodes().stream()
+                                    .allMatch(node -> node.maxFeatureLevel() > 1)
+                            ? null
+                            : "pending");
+            client.callWithRetries("finalize", api -> api.finalizeUpgrade("finalize"));
+            scenario.removeFile(2);
+
+            assertThat(repeatFile(1).rowCount()).isEqualTo((FILE_COUNT - 1) * FILE_ROW_COUNT);
+        });
+    }
+
+    @Test
+    void replacementIsRefusedIfItWouldDeleteRowsOfASkippedFile() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, FILE_COUNT);
+            awaitCompaction();
+            scenario.addRows(1, _ -> "guest");
+            long importId = scenario.uploadFile("retake.csv", FILE_COUNT * FILE_ROW_COUNT, 1, "person");
+
+            assertThatThrownBy(() -> commitImport(importId, List.of(2L, 3L)))
+                    .hasMessageContaining("would delete rows of p2.csv, which this import skips");
+            assertThat(commitImport(importId, List.of(2L, 4L)).deletedRowCount())
+                    .isEqualTo(1);
+        });
+    }
+
+    private DatasetStatus commitImport(long importId, List<Long> skippedFileIds) {
+        return client.callWithRetries(
+                "commit", api -> api.commitImport(importId, 1, new CommitRequest(skippedFileIds)));
+    }
+
+    private void importFiles(int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            String person = "p" + index;
+            scenario.importFile(
+                    person + ".csv", FILE_CHUNK_COUNT, row -> row == 0 && person.equals("p2") ? "guest" : person);
+        }
+    }
+
+    private DatasetStatus repeatFile(int index) {
+        return scenario.sendFile("p" + index + ".csv", (long) index * FILE_ROW_COUNT, FILE_CHUNK_COUNT);
+    }
+
+    private void replaceFile(String name) {
+        commitImport(scenario.uploadFile(name, 1, 1, null, true), List.of());
+    }
+
+    private void awaitCompaction() {
+        scenario.scripted.convergence.waitUntilResolved(
+                "compaction",
+                () -> scenario.listChunks().size() < FILE_COUNT
+                                && scenario.listChunks().stream().noneMatch(Chunk::hasEdits)
+                        ? null
+                        : "pending");
+    }
+
+    private List<FileState> listStates(String dataset) {
+        return client.<List<FileIdentity>>callWithRetries("identities", api -> api.listFileIdentities(dataset)).stream()
+                .map(FileIdentity::resolveState)
+                .toList();
+    }
+}
