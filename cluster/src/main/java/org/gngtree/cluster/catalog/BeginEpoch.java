@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +42,17 @@ public record BeginEpoch(
                 clusterId));
         for (Dataset dataset : base.datasets().values()) {
             editor.putDataset(
-                    dataset.withInput(dataset.input().skipIds(epoch * ROW_IDS_PER_EPOCH, computeNumberFloor())));
+                    dataset.withInput(dataset.input().skipIds(computeRowIdFloor(base, dataset), computeNumberFloor())));
         }
         return 0;
+    }
+
+    /** A dataset from the export of a recovered cluster can be ahead of the epoch's range. It keeps that lead, so each epoch has a new range. */
+    private long computeRowIdFloor(Catalog base, Dataset dataset) {
+        long rangeOffset = dataset.input().nextRowId() / ROW_IDS_PER_EPOCH
+                - base.findEpoch().number();
+        boolean keepsOffset = rangeOffset > 0 && base.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+        return (keepsOffset ? epoch + rangeOffset : epoch) * ROW_IDS_PER_EPOCH;
     }
 
     /** Returns the number above which the version numbers and file ids of this epoch lie. */
