@@ -1,6 +1,7 @@
 """Exports and restores."""
 
 import datetime
+import os
 
 import pytest
 
@@ -28,6 +29,16 @@ def test_pandas_reads_the_directory(export_directory):
     assert frame["id"].tolist() == [7, 2**62, pd.NA]
     assert frame["day"].tolist() == [datetime.date(2020, 2, 29), pd.NA, pd.NA]
     assert frame["person"].tolist() == ["é", pd.NA, pd.NA]
+
+
+def test_export_syncs_the_parent_of_each_directory_that_it_creates(new_dataset, tmp_path, monkeypatch):
+    new_dataset.import_rows([[0.5, 1]])
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
+
+    new_dataset.export_rows(tmp_path / "backups" / "first")
+
+    assert {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))} == synced_inodes
 
 
 def test_restore_keeps_the_ids(client, new_dataset, export_directory):

@@ -59,7 +59,7 @@ def download_export(caller: FailoverCaller, dataset_path: str, location: str) ->
         return hashlib.sha256(part).hexdigest()
 
     try:
-        directory.mkdir(parents=True, exist_ok=True)
+        _create_directories(directory.absolute())
         body = encode_json({"sha256": _map_parts(download_part, len(names))})
         _check_empty(directory, set(names))
         manifest = caller.execute_request(Request("POST", f"{path}/manifest", body, binary_prefix=b'{"sha256"'))
@@ -129,8 +129,20 @@ def _write_file(path: Path, contents: bytes) -> None:
         file.write(contents)
         file.flush()
         os.fsync(file.fileno())
+    _sync_directory(path.parent)
+
+
+def _create_directories(directory: Path) -> None:
+    """Fsyncs the parent of each new directory, whose entry a power loss could otherwise drop."""
+    if not directory.is_dir() and directory != directory.parent:
+        _create_directories(directory.parent)
+        directory.mkdir(exist_ok=True)
+        _sync_directory(directory.parent)
+
+
+def _sync_directory(directory: Path) -> None:
     if os.name == "posix":
-        descriptor = os.open(path.parent, os.O_RDONLY)
+        descriptor = os.open(directory, os.O_RDONLY)
         try:
             os.fsync(descriptor)
         finally:

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +19,7 @@ import org.gngtree.api.OrphanList;
 import org.gngtree.api.OrphanedFile;
 import org.gngtree.api.OrphanedRows;
 import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.core.io.DurableFiles;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -90,7 +90,8 @@ final class OrphanExport {
     private boolean tryWriteRows(List<OrphanedFile> files, Consumer<String> onFailure) throws IOException {
         OrphanedFile first = files.getFirst();
         boolean hasVectors = VECTOR_KINDS.contains(first.kind());
-        Path directory = Files.createDirectories(hasVectors ? outputDirectory : outputDirectory.resolve("unmatched"));
+        Path directory = hasVectors ? outputDirectory : outputDirectory.resolve("unmatched");
+        DurableFiles.createDirectories(directory);
         Path temporaryPath = Files.createTempFile(directory, ".", ".tmp");
         try {
             List<RowCursor> cursors = files.stream().map(RowCursor::new).toList();
@@ -99,10 +100,10 @@ final class OrphanExport {
                 return false;
             }
             writeLines(cursors, fileRowCount, temporaryPath);
-            Files.move(
+            DurableFiles.syncPath(temporaryPath);
+            DurableFiles.renameFile(
                     temporaryPath,
-                    directory.resolve(String.format(Locale.ROOT, "%07d-%s.jsonl", first.index(), first.name())),
-                    StandardCopyOption.ATOMIC_MOVE);
+                    directory.resolve(String.format(Locale.ROOT, "%07d-%s.jsonl", first.index(), first.name())));
             if (hasVectors) {
                 rowCount += fileRowCount;
                 fileCount++;

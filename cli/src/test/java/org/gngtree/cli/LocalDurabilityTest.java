@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordedEvent;
-import jdk.jfr.consumer.RecordingFile;
+import org.gngtree.client.LocalExportDirectory;
 import org.gngtree.core.io.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,19 +38,19 @@ class LocalDurabilityTest {
                 .containsExactly(directory.resolve("rows.fbin.tmp"), directory);
     }
 
+    @Test
+    void exportSyncsTheParentOfEachDirectoryThatItCreates() throws IOException {
+        Path output = directory.resolve("backups/first");
+
+        assertThat(SyncRecording.listSyncedPaths(
+                        directory, () -> new LocalExportDirectory(output).writeFile("part", new byte[1])))
+                .contains(directory, output.getParent())
+                .endsWith(output);
+    }
+
     /** Runs a command, and returns the paths within the test's directory that it fsyncs, in order. */
     private List<Path> listSyncedPaths(Object... arguments) throws IOException {
-        Path recordingFile = directory.resolve("recording.jfr");
-        try (Recording recording = new Recording()) {
-            recording.enable("jdk.FileForce").withoutThreshold();
-            recording.start();
-            CommandResult.runInProcess(arguments).assertSuccess();
-            recording.dump(recordingFile);
-        }
-        return RecordingFile.readAllEvents(recordingFile).stream()
-                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
-                .map(event -> Path.of(event.getString("path")).normalize())
-                .filter(path -> path.startsWith(directory))
-                .toList();
+        return SyncRecording.listSyncedPaths(
+                directory, () -> CommandResult.runInProcess(arguments).assertSuccess());
     }
 }

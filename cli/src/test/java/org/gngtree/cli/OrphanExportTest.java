@@ -57,6 +57,15 @@ class OrphanExportTest {
         assertThat(directory.toFile().list()).containsExactly("0000001-7-chunk-1-b.jsonl");
     }
 
+    /** The operator purges the orphaned files next. */
+    @Test
+    void syncsEachFileAndEachDirectory() throws IOException {
+        assertThat(SyncRecording.listSyncedPaths(directory, () -> exportFiles(createFile("labels", "a", "intact"))))
+                .anyMatch(path -> path.toString().endsWith(".tmp"))
+                .startsWith(directory)
+                .endsWith(directory.resolve("unmatched"));
+    }
+
     private OrphanExport.Result exportFiles(OrphanedFile... files) throws IOException {
         return new OrphanExport(OrphanExportTest::readRows, directory)
                 .exportFiles(new OrphanList(List.of(files), List.of()));

@@ -48,7 +48,8 @@ public final class LocalExportDirectory implements ExportDirectory {
 
     @Override
     public void writeFile(String name, byte[] contents) throws IOException {
-        Path temporaryFile = Files.createDirectories(path).resolve(ExportDirectory.createTemporaryName(name));
+        createDirectories(path.toAbsolutePath());
+        Path temporaryFile = path.resolve(ExportDirectory.createTemporaryName(name));
         try {
             syncPath(Files.write(temporaryFile, contents));
             Files.move(temporaryFile, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
@@ -61,6 +62,16 @@ public final class LocalExportDirectory implements ExportDirectory {
     @Override
     public void deleteFile(String name) throws IOException {
         Files.deleteIfExists(path.resolve(name));
+    }
+
+    /** Fsyncs the parent of each new directory, whose entry a power loss could otherwise drop. */
+    private static void createDirectories(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            syncPath(parent);
+        }
     }
 
     private static void syncPath(Path target) throws IOException {
