@@ -257,14 +257,14 @@ def test_reads_name_the_newest_generation_that_the_client_has_seen(cluster, new_
     assert handle.search([0], 1).distances == [4]
     assert json.loads(spy.call_args.args[0].body)["known_generation"] == 2**63 - 1
     assert client.get_dataset(handle.name).get_row(0) == [2]
-    assert spy.call_args.args[0].path.endswith(f"/rows/0?known_generation={generation}")
+    assert f"/rows/0?known_generation={generation}&" in spy.call_args.args[0].path
 
     for observe_dataset in (handle.get_status, client.list_datasets, lambda: handle.import_rows([[4]])):
         new_dataset.delete()
         generation = new_dataset.import_rows([[3]]).generation
         observe_dataset()
         assert handle.get_row(0) == [3]
-        assert spy.call_args.args[0].path.endswith(f"?known_generation={generation}")
+        assert f"?known_generation={generation}&" in spy.call_args.args[0].path
 
 
 def test_delayed_reply_does_not_undo_a_second_deletion():

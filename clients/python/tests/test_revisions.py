@@ -1,6 +1,7 @@
 """The revisions of answers, and the `min_revision` that the client sends."""
 
 import json
+from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
@@ -48,3 +49,56 @@ def test_answer_of_a_lagging_node_is_requested_again():
 
     assert versions == [2, 2, 1]
     assert [call.args[0].get("min_version") for call in send_query.call_args_list] == [None, None, 2, None]
+
+
+def test_answer_of_a_named_version_bounds_later_ones():
+    send_query = Mock(side_effect=[{"cluster_id": "a", "revision": 3, "version": version} for version in (2, 1, 2)])
+    revisions = KnownRevisions()
+
+    revisions.fetch_latest_answers("d", {"version": 2}, send_query)
+
+    assert revisions.fetch_latest_answers("d", {}, send_query)["version"] == 2
+
+
+@pytest.mark.parametrize("source", ["wait_for_build", "list_builds", "get_status", "list_datasets"])
+def test_answer_below_the_version_of_a_status_is_requested_from_the_leader(cluster, new_dataset, monkeypatch, source):
+    other_client = cluster.create_client()
+    new_dataset.import_rows([[1]])
+    build_id = [other_client.wait_for_build(new_dataset.submit_build().id).id for _ in range(2)][-1]
+    client = cluster.create_client()
+    dataset = client.get_dataset(new_dataset.name)
+    {
+        "wait_for_build": lambda: client.wait_for_build(build_id),
+        "list_builds": client.list_builds,
+        "get_status": dataset.get_status,
+        "list_datasets": client.list_datasets,
+    }[source]()
+    execute_request = client._caller.execute_request
+
+    def answer_as_lagging_node(request):
+        fields = json.loads(request.body)
+        is_current = fields.get("known_generation") == 2**63 - 1 or fields.get("min_version") == 2
+        return execute_request(request) | ({} if is_current else {"version": 1})
+
+    monkeypatch.setattr(client._caller, "execute_request", answer_as_lagging_node)
+
+    assert [dataset.search([0], 1).version for _ in range(2)] == [2, 2]
+
+
+def test_row_reads_and_searches_share_their_revision(cluster, new_dataset, monkeypatch):
+    revision = new_dataset.import_rows([[1]]).revision
+    client = cluster.create_client(retry_timeout=0)
+    client.wait_for_build(new_dataset.submit_build().id)
+    dataset = client.get_dataset(new_dataset.name)
+    spy = Mock(wraps=client._caller.execute_request)
+    monkeypatch.setattr(client._caller, "execute_request", spy)
+
+    dataset.get_row(0)
+    dataset.search([0], 1)
+    assert json.loads(spy.call_args.args[0].body)["min_revision"] == revision
+    dataset.get_row(0)
+    request = spy.call_args.args[0]
+
+    assert f"min_revision={revision}&known_cluster_id=" in request.path
+    with pytest.raises(UnavailableError, match=f"min_revision is {revision}0"):
+        spy(replace(request, path=request.path.replace("&known_cluster_id", "0&known_cluster_id")))

@@ -84,7 +84,7 @@ class Client:
         reply = self._caller.execute_request(Request("GET", "/datasets"))
         for dataset in reply["datasets"]:
             self._generations.record_reply(dataset["name"], dataset["generation"], snapshot)
-        return [parse_dataset_status(dataset) for dataset in reply["datasets"]]
+        return [self._revisions.record_status(parse_dataset_status(dataset)) for dataset in reply["datasets"]]
 
     def list_imports(self) -> list[OpenImport]:
         """Returns the unfinished imports of all clients."""
@@ -116,11 +116,12 @@ class Client:
         return int(self._caller.execute_request(create_write("POST", "/cluster/finalize-upgrade"))["feature_level"])
 
     def get_build(self, build_id: int) -> Build:
-        return parse_build(self._caller.execute_request(Request("GET", f"/builds/{build_id:d}")))
+        return self._fetch_build(Request("GET", f"/builds/{build_id:d}"))
 
     def list_builds(self) -> list[Build]:
         """Returns the builds of all datasets in submission order."""
-        return [parse_build(build) for build in self._caller.execute_request(Request("GET", "/builds"))["builds"]]
+        reply = self._caller.execute_request(Request("GET", "/builds"))
+        return [self._revisions.record_build(parse_build(build)) for build in reply["builds"]]
 
     def cancel_build(self, build_id: int) -> Build:
         return parse_build(self._caller.execute_request(create_write("POST", f"/builds/{build_id:d}/cancel")))
@@ -138,7 +139,7 @@ class Client:
         request = Request("GET", f"/builds/{build_id:d}", deadline=deadline)
         while True:
             try:
-                build = parse_build(self._caller.execute_request(request))
+                build = self._fetch_build(request)
             except UnavailableError as error:
                 if time.monotonic() < deadline:
                     raise
@@ -153,3 +154,6 @@ class Client:
                 reason = f": {build.waiting_reason}" if build.waiting_reason else ""
                 raise TimeoutError(f"build {build_id} is still {build.state} after {timeout} s{reason}")
             time.sleep(_BUILD_POLL_INTERVAL_SECONDS)
+
+    def _fetch_build(self, request: Request) -> Build:
+        return self._revisions.record_build(parse_build(self._caller.execute_request(request)))

@@ -157,7 +157,7 @@ class Dataset:
             self._caller, self._path, bound.vectors, bound.labels if labels is None else labels, options
         )
         self._generations.record_reply(self.name, status.generation, snapshot)
-        return status
+        return self._revisions.record_status(status)
 
     def list_files(self) -> list[ImportedFile]:
         """Returns the imported files in the order of their row ids."""
@@ -234,7 +234,7 @@ class Dataset:
         """
         body = encode_json({"seed": seed, "leaf_size": leaf_size, "partitions": partitions})
         request = Request("POST", f"{self._path}/builds", body, create_idempotency_header(idempotency_key))
-        return parse_build(self._caller.execute_request(request))
+        return self._revisions.record_build(parse_build(self._caller.execute_request(request)))
 
     def search(
         self,
@@ -425,16 +425,12 @@ class Dataset:
         return dict(self._fetch_row(row_id, filter).get("attributes", {}))
 
     def _fetch_row(self, row_id: int, filter: Filter | None) -> JsonObject:
-        snapshot = self._generations.get_snapshot()
-        parameters = {
-            "known_generation": snapshot.get_generation(self.name),
-            "filter": None if filter is None else json.dumps(encode_filter(filter)),
-        }
-        query = urlencode({name: value for name, value in parameters.items() if value is not None})
-        query_string = f"?{query}" if query else ""
-        reply = self._caller.execute_request(Request("GET", f"{self._path}/rows/{row_id:d}{query_string}"))
-        self._generations.record_reply(self.name, reply["generation"], snapshot)
-        return reply
+        def create_request(parameters: JsonObject) -> Request:
+            query = urlencode({name: value for name, value in parameters.items() if value is not None})
+            return Request("GET", f"{self._path}/rows/{row_id:d}" + (f"?{query}" if query else ""))
+
+        fields = {"filter": None if filter is None else json.dumps(encode_filter(filter))}
+        return self._revisions.fetch_answers(self.name, fields, partial(self._send_with_generation, create_request))
 
     def _find_status(self) -> DatasetStatus | None:
         with suppress(NotFoundError):
@@ -465,7 +461,7 @@ class Dataset:
 
     def _send_with_generation(self, create_request: Callable[[JsonObject], Request], fields: JsonObject) -> JsonObject:
         snapshot = self._generations.get_snapshot()
-        request = create_request(fields | {"known_generation": snapshot.get_generation(self.name)})
+        request = create_request({"known_generation": snapshot.get_generation(self.name)} | fields)
         reply = self._caller.execute_request(request)
         self._generations.record_reply(self.name, reply.get("answers", [reply])[0]["generation"], snapshot)
         return reply
@@ -474,7 +470,7 @@ class Dataset:
         snapshot = self._generations.get_snapshot()
         reply = self._caller.execute_request(request)
         self._generations.record_reply(self.name, reply["generation"], snapshot)
-        return parse_dataset_status(reply)
+        return self._revisions.record_status(parse_dataset_status(reply))
 
 
 def _select_version(

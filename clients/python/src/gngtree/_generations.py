@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 # Exceeds every generation, so a node asks the leader for the current one.
-_AFTER_DELETION = 2**63 - 1
+LINEARIZABLE_GENERATION = 2**63 - 1
 
 
 class _Entry(NamedTuple):
@@ -51,7 +51,7 @@ class KnownGenerations:
 
     def record_deletion(self, name: str) -> None:
         with self._lock:
-            self._put_generation(name, _AFTER_DELETION)
+            self._put_generation(name, LINEARIZABLE_GENERATION)
 
     def _put_generation(self, name: str, generation: int) -> None:
         change_count = self._entries.get(name, _UNKNOWN).change_count + 1

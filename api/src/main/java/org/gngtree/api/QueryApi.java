@@ -11,8 +11,21 @@ public interface QueryApi {
     /** {@code POST /v1/datasets/{name}/query-batch}: returns {@code {"answers": [...]}}, all of one version. */
     List<Answer> runQueryBatch(String dataset, QueryBatchRequest request);
 
-    /** {@code GET /v1/datasets/{name}/rows/{id}[?known_generation=G&filter=JSON]}: reads a stored row, which counts as absent unless it passes {@code filter}. Needs no coordinator. */
-    StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter);
+    /**
+     * {@code GET /v1/datasets/{name}/rows/{id}}: reads a stored row, which counts as absent unless it passes {@code filter}. The other
+     * parameters are those of a {@link QueryRequest}. Needs no coordinator.
+     */
+    StoredRow getRow(
+            String dataset,
+            long id,
+            @Nullable Long knownGeneration,
+            @Nullable Filter filter,
+            @Nullable Long minRevision,
+            @Nullable String knownClusterId);
+
+    default StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
+        return getRow(dataset, id, knownGeneration, filter, null, null);
+    }
 
     default StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
         return getRow(dataset, id, knownGeneration, null);

@@ -9,20 +9,26 @@ import tools.jackson.databind.util.StdConverter;
  * One row of a dataset, exactly as it was stored, with the dataset's {@link DatasetStatus#generation} and revision.
  *
  * @param attributes the value of every attribute column, as in {@link Answer#attributes}; absent if the dataset has none
+ * @param clusterId as in {@link Answer#clusterId}
  */
 public record StoredRow(
         long id,
         @JsonSerialize(converter = Float64Converter.class) float[] vector,
         long generation,
         long revision,
-        @Nullable Map<String, @Nullable Object> attributes) {
+        @Nullable Map<String, @Nullable Object> attributes,
+        @Nullable String clusterId) {
     /** Creates a row without attributes. */
     public StoredRow(long id, float[] vector, long generation, long revision) {
-        this(id, vector, generation, revision, null);
+        this(id, vector, generation, revision, null, null);
     }
 
     public StoredRow withAttributes(Map<String, @Nullable Object> newAttributes) {
-        return new StoredRow(id, vector, generation, revision, newAttributes);
+        return new StoredRow(id, vector, generation, revision, newAttributes, clusterId);
+    }
+
+    public StoredRow withClusterId(String newClusterId) {
+        return new StoredRow(id, vector, generation, revision, attributes, newClusterId);
     }
 
     /**

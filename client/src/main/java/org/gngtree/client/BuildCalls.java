@@ -14,12 +14,12 @@ public sealed interface BuildCalls extends BuildApi permits GngTreeClient {
     @Override
     default BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey) {
         ApiCall call = ApiCall.createForDataset("POST", dataset, "/builds").withJson(request);
-        return getConnection().fetchRecord(call.withIdempotencyKey(idempotencyKey), BuildStatus.class);
+        return getConnection().getDatasetCaller().fetchBuild(call.withIdempotencyKey(idempotencyKey));
     }
 
     @Override
     default BuildStatus getBuild(long buildId) {
-        return getConnection().fetchRecord(ApiCall.create("GET", "/v1/builds/" + buildId), BuildStatus.class);
+        return getConnection().getDatasetCaller().fetchBuild(ApiCall.create("GET", "/v1/builds/" + buildId));
     }
 
     @Override
@@ -31,9 +31,11 @@ public sealed interface BuildCalls extends BuildApi permits GngTreeClient {
     @Override
     default List<BuildStatus> listBuilds() {
         record BuildList(List<BuildStatus> builds) {}
-        return getConnection()
+        List<BuildStatus> builds = getConnection()
                 .fetchRecord(ApiCall.create("GET", "/v1/builds"), BuildList.class)
                 .builds();
+        builds.forEach(getConnection().getDatasetCaller()::recordBuild);
+        return builds;
     }
 
     @Override

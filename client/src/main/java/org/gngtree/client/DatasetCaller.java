@@ -4,6 +4,7 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.function.Function;
 import org.gngtree.api.Answer;
+import org.gngtree.api.BuildStatus;
 import org.gngtree.api.CandidateList;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.DatasetAnswer;
@@ -50,15 +51,32 @@ final class DatasetCaller {
         KnownGenerations.Snapshot snapshot = generations.takeSnapshot();
         List<DatasetStatus> statuses =
                 Responses.parseBody(caller.executeCall(call), DatasetList.class).datasets();
-        statuses.forEach(status -> snapshot.recordReply(status.name(), status.generation()));
+        statuses.forEach(status -> recordStatus(snapshot, status));
         return statuses;
     }
 
     DatasetStatus fetchStatus(ApiCall call) {
         KnownGenerations.Snapshot snapshot = generations.takeSnapshot();
         DatasetStatus status = Responses.parseBody(caller.executeCall(call), DatasetStatus.class);
-        snapshot.recordReply(status.name(), status.generation());
+        recordStatus(snapshot, status);
         return status;
+    }
+
+    private void recordStatus(KnownGenerations.Snapshot snapshot, DatasetStatus status) {
+        snapshot.recordReply(status.name(), status.generation());
+        status.versions().forEach(version -> versions.recordPublication(status.name(), version.version()));
+    }
+
+    BuildStatus fetchBuild(ApiCall call) {
+        BuildStatus build = Responses.parseBody(caller.executeCall(call), BuildStatus.class);
+        recordBuild(build);
+        return build;
+    }
+
+    void recordBuild(BuildStatus build) {
+        if (build.version() != null) {
+            versions.recordPublication(build.dataset(), build.version());
+        }
     }
 
     void deleteDataset(String dataset, ApiCall call) {
@@ -129,12 +147,16 @@ final class DatasetCaller {
                 dataset,
                 requested.version,
                 requested.minVersion,
-                minVersion -> revisions.fetchAnswers(dataset, requested.bound, bound -> {
+                (minVersion, isLinearizable) -> revisions.fetchAnswers(dataset, requested.bound, bound -> {
                     KnownGenerations.Snapshot snapshot = generations.takeSnapshot();
                     Scope sent = new Scope(
                             requested.version,
                             minVersion,
-                            snapshot.resolveGeneration(dataset, requested.generation),
+                            snapshot.resolveGeneration(
+                                    dataset,
+                                    isLinearizable
+                                            ? Long.valueOf(KnownGenerations.LINEARIZABLE_GENERATION)
+                                            : requested.generation),
                             bound);
                     List<T> answers = parser.apply(caller.executeQuery(callFactory.apply(sent)));
                     snapshot.recordReply(dataset, answers.get(0).generation());
@@ -142,13 +164,19 @@ final class DatasetCaller {
                 }));
     }
 
-    StoredRow fetchRow(String dataset, ApiCall call, @Nullable Long knownGeneration) {
-        return readDataset(
+    StoredRow fetchRow(String dataset, ApiCall call, @Nullable Long knownGeneration, KnownRevisions.Bound requested) {
+        return revisions.fetchReply(
                 dataset,
-                knownGeneration,
-                known -> call.withParameter(GENERATION_PARAMETER, known),
-                StoredRow.class,
-                StoredRow::generation);
+                requested,
+                bound -> readDataset(
+                        dataset,
+                        knownGeneration,
+                        known -> call.withParameter(GENERATION_PARAMETER, known)
+                                .withParameter("min_revision", bound.revision())
+                                .withParameter("known_cluster_id", bound.clusterId()),
+                        StoredRow.class,
+                        StoredRow::generation),
+                row -> new KnownRevisions.Bound(row.revision(), row.clusterId()));
     }
 
     TreeNodeStatus fetchTreeNode(String dataset, ApiCall call, @Nullable Long knownGeneration) {

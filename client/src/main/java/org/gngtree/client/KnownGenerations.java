@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KnownGenerations {
     /** Exceeds every generation, so a node asks the leader for the current one. */
-    private static final long AFTER_DELETION = Long.MAX_VALUE;
+    static final long LINEARIZABLE_GENERATION = Long.MAX_VALUE;
 
     private volatile Map<String, Entry> entries = Map.of();
 
@@ -23,7 +23,7 @@ final class KnownGenerations {
     }
 
     void recordDeletion(String dataset) {
-        putGeneration(dataset, AFTER_DELETION);
+        putGeneration(dataset, LINEARIZABLE_GENERATION);
     }
 
     private synchronized void putGeneration(String dataset, long generation) {

@@ -32,20 +32,30 @@ final class KnownRevisions {
      * another cluster answers, it has ignored that bound, so the call is repeated if the bound for that cluster is not met.
      */
     <T extends DatasetAnswer> List<T> fetchAnswers(String dataset, Bound requested, Function<Bound, List<T>> sender) {
+        return fetchReply(
+                dataset,
+                requested,
+                sender,
+                answers -> new Bound(answers.get(0).revision(), answers.get(0).clusterId()));
+    }
+
+    /** Like {@link #fetchAnswers}, for a reply whose revision and cluster id {@code stateFunction} returns. */
+    <T> T fetchReply(String dataset, Bound requested, Function<Bound, T> sender, Function<T, Bound> stateFunction) {
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
             String expectedClusterId = lastClusterId;
             Bound bound = selectBound(expectedClusterId, dataset, requested);
-            List<T> answers = sender.apply(bound);
-            String clusterId = answers.get(0).clusterId();
-            Long revision = answers.get(0).revision();
+            T reply = sender.apply(bound);
+            Bound state = stateFunction.apply(reply);
+            String clusterId = state.clusterId;
+            Long revision = state.revision;
             if (clusterId == null || revision == null) {
-                return answers;
+                return reply;
             }
             lastClusterId = clusterId;
             if (clusterId.equals(expectedClusterId)
                     || !selectBound(clusterId, dataset, requested).excludesRevision(clusterId, revision)) {
                 revisions.merge(new Key(clusterId, dataset), revision, Math::max);
-                return answers;
+                return reply;
             }
         }
         throw new ApiException(ErrorCode.UNAVAILABLE, "the endpoints belong to clusters with different ids");

@@ -33,13 +33,20 @@ public sealed interface QueryCalls extends QueryApi permits GngTreeClient {
     }
 
     @Override
-    default StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
+    default StoredRow getRow(
+            String dataset,
+            long id,
+            @Nullable Long knownGeneration,
+            @Nullable Filter filter,
+            @Nullable Long minRevision,
+            @Nullable String knownClusterId) {
         return getConnection()
                 .getDatasetCaller()
                 .fetchRow(
                         dataset,
                         ApiCall.createForDataset("GET", dataset, "/rows/" + id).withParameter("filter", filter),
-                        knownGeneration);
+                        knownGeneration,
+                        new KnownRevisions.Bound(minRevision, knownClusterId));
     }
 
     @Override

@@ -43,7 +43,7 @@ class KnownGenerationsTest {
     @BeforeEach
     void createClient() throws IOException {
         node = cluster.addNode(request -> {
-            String fields = "\"name\": \"d\", \"generation\": " + generation;
+            String fields = "\"name\": \"d\", \"versions\": [], \"generation\": " + generation;
             return new FakeNode.Reply(200, "{%1$s, \"answers\": [{%1$s}], \"datasets\": [{%1$s}]}".formatted(fields));
         });
         client = cluster.createClient();

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.StoredRow;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -45,6 +46,23 @@ class KnownRevisionsTest {
         client.runQueryBatch("d", BATCH.withMinRevision(7L));
 
         assertThat(sentBounds).containsExactly("/", "a/5", "/7");
+    }
+
+    @Test
+    void rowReadSendsAndRaisesTheRevision() throws IOException {
+        List<String> requests = new CopyOnWriteArrayList<>();
+        cluster.addNode(request -> {
+            requests.add(request.line());
+            StoredRow row = new StoredRow(0, new float[1], 1, 5).withClusterId("a");
+            return new FakeNode.Reply(200, ApiJson.MAPPER.writeValueAsString(row));
+        });
+        GngTreeClient client = cluster.createClient();
+
+        client.getRow("d", 0);
+        client.getRow("d", 0);
+
+        assertThat(requests.get(0)).doesNotContain("min_revision");
+        assertThat(requests.get(1)).contains("min_revision=5&known_cluster_id=a");
     }
 
     @Test

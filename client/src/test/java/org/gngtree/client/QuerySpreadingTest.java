@@ -17,6 +17,8 @@ import org.gngtree.api.Filter;
 import org.gngtree.api.QueryRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The choice of endpoints for queries, and the versions that then answer. */
@@ -56,6 +58,43 @@ class QuerySpreadingTest {
                 .containsOnly(2L);
         assertThat(calledNodes).contains("lagging");
         assertThat(client.runQuery("d", QUERY.withVersion(1L)).version()).isEqualTo(1);
+    }
+
+    @Test
+    void answerOfANamedVersionBoundsLaterOnes() throws IOException {
+        addNode("lagging", 1);
+        GngTreeClient client = cluster.createClient();
+
+        client.runQuery("d", QUERY.withVersion(2L));
+
+        assertThat(client.runQuery("d", QUERY).version()).isEqualTo(2);
+    }
+
+    /** A recovery has lost the build if the leader's version is 1. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void answerBelowTheVersionOfABuildIsRequestedOnceFromTheLeader(long leaderVersion) throws IOException {
+        List<Boolean> linearizableFlags = new CopyOnWriteArrayList<>();
+        cluster.addNode(request -> {
+            JsonNode body = ApiJson.MAPPER.readTree(request.body());
+            if (!body.has("vector")) {
+                return new FakeNode.Reply(200, """
+                        {"id": 7, "dataset": "d", "seed": 1, "leaf_size": 1, "row_count": 1, "progress": 1, "version": 2}""");
+            }
+            boolean isLinearizable = body.path("known_generation").asLong(0) == Long.MAX_VALUE;
+            linearizableFlags.add(isLinearizable);
+            long version =
+                    isLinearizable ? leaderVersion : body.path("min_version").asLong(1);
+            return new FakeNode.Reply(
+                    200, ApiJson.MAPPER.writeValueAsString(new Answer(version, new long[0], null, 0)));
+        });
+        GngTreeClient client = cluster.createClient();
+
+        client.getBuild(7);
+
+        assertThat(Stream.generate(() -> client.runQuery("d", QUERY).version()).limit(3))
+                .containsOnly(leaderVersion);
+        assertThat(linearizableFlags).containsOnlyOnce(true);
     }
 
     @Test

@@ -29,8 +29,14 @@ final class NodeQueryApi implements QueryApi {
     }
 
     @Override
-    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
-        return queries.getRow(dataset, id, knownGeneration, filter);
+    public StoredRow getRow(
+            String dataset,
+            long id,
+            @Nullable Long knownGeneration,
+            @Nullable Filter filter,
+            @Nullable Long minRevision,
+            @Nullable String knownClusterId) {
+        return queries.getRow(dataset, id, knownGeneration, filter, minRevision, knownClusterId);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.NodeContext;
@@ -74,6 +75,21 @@ public final class CatalogReader {
             return isUsable ? Optional.of(applyLookup(node.getCatalog(), dataset, lookup)) : Optional.empty();
         } catch (ApiException error) {
             return Optional.empty();
+        }
+    }
+
+    /** Throws a retryable error if {@code dataset} is below {@code minRevision}, unless that bound stems from another cluster. */
+    public void checkRevision(
+            Catalog catalog, String dataset, @Nullable Long minRevision, @Nullable String knownClusterId) {
+        if (minRevision != null
+                && catalog.getDatasetRevision(dataset) < minRevision
+                && (knownClusterId == null
+                        || knownClusterId.equalsIgnoreCase(
+                                node.getClusterId(catalog).toString()))) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "min_revision is " + minRevision + ", but the latest revision is "
+                            + catalog.getDatasetRevision(dataset));
         }
     }
 

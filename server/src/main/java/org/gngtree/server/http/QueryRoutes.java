@@ -28,12 +28,14 @@ final class QueryRoutes {
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(
-                                "GET /v1/datasets/{name}/rows/{id}?known_generation&filter",
+                                "GET /v1/datasets/{name}/rows/{id}?known_generation&filter&min_revision&known_cluster_id",
                                 request -> api.getRow(
                                         request.getString("name"),
                                         request.getLong("id"),
                                         request.getOptionalLong("known_generation"),
-                                        Filter.fromOptionalJson(request.getOptionalString("filter"))))
+                                        Filter.fromOptionalJson(request.getOptionalString("filter")),
+                                        request.getOptionalLong("min_revision"),
+                                        request.getOptionalString("known_cluster_id")))
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(

@@ -46,9 +46,16 @@ public final class RowFetcher {
         node.rpc().registerHandler(READ_ROW, request -> readRow(node, store, edits, request));
     }
 
-    public StoredRow fetchRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
+    public StoredRow fetchRow(
+            String dataset,
+            long id,
+            @Nullable Long knownGeneration,
+            @Nullable Filter filter,
+            @Nullable Long minRevision,
+            @Nullable String knownClusterId) {
         RowLocation location = catalogReader.lookUp(dataset, knownGeneration, catalog -> {
             FilterParser.checkColumns(filter, catalog.requireDataset(dataset).getSchema());
+            catalogReader.checkRevision(catalog, dataset, minRevision, knownClusterId);
             return locateRow(catalog, dataset, id);
         });
         RowFilter rowFilter = FilterParser.parseFilter(
@@ -58,7 +65,9 @@ public final class RowFetcher {
                 WorkerLatencies.BASE_HEDGE,
                 _ -> node.peers().orderByHealth(location.replicas()),
                 (worker, requests) -> node.peers().callNode(worker, READ_ROW, requests.getFirst()));
-        StoredRow row = scatter.collectReplies(List.of(location.request())).getFirst();
+        StoredRow row = scatter.collectReplies(List.of(location.request()))
+                .getFirst()
+                .withClusterId(node.getClusterId(location.catalog()).toString());
         if (row.vector().length == 0) {
             throw createNotFound(dataset, id);
         }

@@ -121,8 +121,15 @@ public final class QueryService {
     }
 
     /** Reads a row from a replica of its chunk. */
-    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration, @Nullable Filter filter) {
-        return new RowFetcher(node, catalogReader, columns).fetchRow(dataset, id, knownGeneration, filter);
+    public StoredRow getRow(
+            String dataset,
+            long id,
+            @Nullable Long knownGeneration,
+            @Nullable Filter filter,
+            @Nullable Long minRevision,
+            @Nullable String knownClusterId) {
+        return new RowFetcher(node, catalogReader, columns)
+                .fetchRow(dataset, id, knownGeneration, filter, minRevision, knownClusterId);
     }
 
     /** Answers by scanning the input of the version. The timeout and the explanation apply only to the index. */
@@ -391,18 +398,7 @@ public final class QueryService {
                     ErrorCode.UNAVAILABLE,
                     "min_version is " + minVersion + ", but the latest version is " + current.lastVersionNumber());
         }
-        Long minRevision = request.minRevision();
-        String knownClusterId = request.knownClusterId();
-        if (minRevision != null
-                && catalog.getDatasetRevision(dataset) < minRevision
-                && (knownClusterId == null
-                        || knownClusterId.equalsIgnoreCase(
-                                node.getClusterId(catalog).toString()))) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    "min_revision is " + minRevision + ", but the latest revision is "
-                            + catalog.getDatasetRevision(dataset));
-        }
+        catalogReader.checkRevision(catalog, dataset, request.minRevision(), request.knownClusterId());
         FilterParser.checkColumns(request.filter(), current.getSchema());
         resolveAttributes(catalog, dataset, request);
         schemaCheck.accept(current.getSchema());
