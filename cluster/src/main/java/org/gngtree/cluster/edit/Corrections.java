@@ -85,9 +85,25 @@ public final class Corrections {
         return concatenateAll(level);
     }
 
-    public boolean isEmpty() {
-        return types.isEmpty();
-    }
+    /** Returns these corrections followed by {@code correction}. */
+public Corrections appendCorrection(EditSection.Correction correction) {
+return concatenateAll(List.of(this, new Corrections(correction.pendingIds(), correction.values(), List.of())));
+}
+
+public boolean isEmpty() { return types.isEmpty(); }
+
+/** Returns an upper bound of the size of the corrected columns of {@code chunk}, without their stored strings. A null takes space too. */
+public long estimateBytes(Chunk chunk) {
+long byteCount = 0;
+for (Map.Entry<String, AttributeType> column : types.entrySet()) {
+TextSize text = measureText(column.getKey(), chunk);
+if (text.rowCount > 0) {
+int rowBytes = column.getValue() == AttributeType.STRING ? Integer.BYTES : Long.BYTES;
+byteCount += (long) chunk.rowCount() * rowBytes + text.byteCount;
+}
+}
+return byteCount;
+}
 
     /** Returns the new value of column {@code key} in row {@code id} as a column of one row, or null if no correction sets it. */
     public @Nullable AttributeColumn findValue(long id, String key) {
@@ -165,7 +181,28 @@ public final class Corrections {
         return ids == null ? createTree(children) : this;
     }
 
-    private void correctSelection(BitSet selected, Condition condition, BitSet rows, IntToLongFunction idFunction) {
+    private TextSize measureText(String key, Chunk chunk) {
+long maxRowCount = ids == null ? chunk.rowCount() : ids.countIds(chunk.firstId(), chunk.getLastId());
+if (maxRowCount == 0 || !types.containsKey(key)) {
+return new TextSize(0, 0, 0);
+}
+AttributeColumn value = values.get(key);
+if (value != null) {
+return new TextSize(maxRowCount, maxRowCount * value.text().length, value.text().length);
+}
+long rowCount = 0;
+long byteCount = 0;
+int maxValueBytes = 0;
+for (Corrections child : children) {
+TextSize size = child.measureText(key, chunk);
+rowCount = Math.min(maxRowCount, rowCount + size.rowCount);
+byteCount += size.byteCount;
+maxValueBytes = Math.max(maxValueBytes, size.maxValueBytes);
+}
+return new TextSize(rowCount, Math.min(byteCount, rowCount * maxValueBytes), maxValueBytes);
+}
+
+private void correctSelection(BitSet selected, Condition condition, BitSet rows, IntToLongFunction idFunction) {
         IdentityHashMap<AttributeColumn, Boolean> decisions = new IdentityHashMap<>();
         Function<AttributeColumn, Boolean> test =
                 value -> condition.selectValues(value, 1).get(0);
@@ -190,6 +227,8 @@ public final class Corrections {
                 builder.addNull();
             }
         }
-        return builder.buildColumn();
-    }
+        return builder.buildColumn(); }
+
+/** Upper bounds of the rows that have a new value in one column, of the size of those strings, and of the size of one. */
+private record TextSize(long rowCount, long byteCount, int maxValueBytes) {}
 }

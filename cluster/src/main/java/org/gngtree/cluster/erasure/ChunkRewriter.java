@@ -55,8 +55,7 @@ public final class ChunkRewriter {
     private static final RpcMethod<String, Blob> DESCRIBE = RpcMethod.define(
             "erasure.describe", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(1), String.class, Blob.class);
 
-    /** A column file exists as bytes, as columns, and as the kept columns while they grow. */
-    private static final int COLUMN_COPY_COUNT = 4;
+    /** The kept columns exist in a block, while they grow, and as the result. */ private static final int COLUMN_COPY_COUNT = 3;
 
     /** The ids of a row in a few arrays. */
     private static final int ID_BYTES_PER_ROW = 48;
@@ -130,7 +129,8 @@ public final class ChunkRewriter {
                         .mapToLong(source -> source.rowFile.size() / Float.BYTES / dimension)
                         .sum());
         long byteCount = (long) maxRowCount * (dimension * Float.BYTES + ID_BYTES_PER_ROW)
-                + request.sources.stream().mapToLong(this::estimateSourceBytes).sum();
+                + request.sources.stream().mapToLong(source -> estimateSourceBytes(request, source)).sum();
+node.memory().checkAffordable(byteCount, "rewriting chunk " + chunk.blobName());
         List<Blob> localFiles = new ArrayList<>();
         Result result;
         try (var _ = node.memory().reserveBytes(MemoryPool.IMPORTS, byteCount)) {
@@ -170,12 +170,10 @@ public final class ChunkRewriter {
                 localFiles.stream()
                         .map(file -> replicator.replicateLocalBlob(file, request.index))
                         .toList(),
-                result.rowCounts);
-    }
+                result.rowCounts); }
 
-    /** Returns the corrections of {@code erasable} to fold that the column file of {@code source} lacks. */
-    static Corrections loadMissingCorrections(EditCache edits, InputReaders.ErasableChunk erasable, Source source) {
-        Chunk chunk = erasable.chunk().selectRevision(erasable.revision());
+    /** Returns the corrections to fold that the column file of {@code source} lacks. */
+    private Corrections loadMissingCorrections(Request request, Source source) { Chunk chunk = request.erasable.chunk().selectRevision(request.erasable.revision());
         return edits.loadCorrections(chunk.withEdits(
                 List.of(),
                 chunk.corrections().stream()
@@ -183,10 +181,15 @@ public final class ChunkRewriter {
                         .toList()));
     }
 
-    private long estimateSourceBytes(Source source) {
-        return (isLocal(source.rowFile) ? 0 : source.rowFile.size())
-                + (source.columnFile == null ? 0 : COLUMN_COPY_COUNT * source.columnFile.size());
-    }
+    /** A part of a split takes its share of the columns, and the whole files while it reads them. */
+private long estimateSourceBytes(Request request, Source source) {
+long storedBytes = source.getColumnBytes();
+long correctedBytes = loadMissingCorrections(request, source).estimateBytes(request.erasable.chunk());
+long usedIdCount = Math.min(source.lastUsedId + 1, request.findEndId()) - Math.max(source.firstUsedId, request.boundaryIds[0]);
+double keptBytes = Math.max(0, usedIdCount) * ((double) storedBytes / (source.lastUsedId + 1 - source.firstId)
+ + (double) correctedBytes / request.erasable.chunk().rowCount());
+return (isLocal(source.rowFile) ? 0 : source.rowFile.size()) + storedBytes + (long) (COLUMN_COPY_COUNT * keptBytes);
+}
 
     private boolean isLocal(Blob file) {
         return file.replicas().contains(node.getName());
@@ -194,7 +197,7 @@ public final class ChunkRewriter {
 
     private void readKeptRows(Request request, Source source, IdSet erasedIds, RowCollector collector) {
         byte[] columnBytes = source.columnFile == null ? null : transfer.loadBytes(source.columnFile);
-        Corrections corrections = loadMissingCorrections(edits, request.erasable, source);
+        Corrections corrections = loadMissingCorrections(request, source);
         BlobStore.FileReader<Boolean> reader = bytes -> copyKeptRows(
                 request,
                 source,
@@ -369,8 +372,9 @@ public final class ChunkRewriter {
             return new Source(rowFile, columnFile, firstId, listed, newFirstId, newLastId);
         }
 
-        long findFoldedRevision() {
-            return columnFile == null ? 0 : BlobNames.getFoldedRevision(columnFile.name());
+        long getColumnBytes() { return columnFile == null ? 0 : columnFile.size(); }
+
+long findFoldedRevision() { return columnFile == null ? 0 : BlobNames.getFoldedRevision(columnFile.name());
         }
     }
 

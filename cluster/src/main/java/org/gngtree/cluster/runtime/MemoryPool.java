@@ -100,7 +100,7 @@ public enum MemoryPool {
     public static final double PAGE_CACHE_FRACTION = 1.0 / 2;
 
     /** In a smaller heap, the guarantees shrink in proportion. */
-    private static final long FULL_GUARANTEE_HEAP_BYTES = 1L << 30;
+    static final long FULL_GUARANTEE_HEAP_BYTES = 1L << 30;
 
     private static final long MIN_LIMIT_BYTES = 1 << 20;
 

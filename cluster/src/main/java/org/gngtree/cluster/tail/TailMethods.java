@@ -53,7 +53,7 @@ final class TailMethods {
     /**
      * The unindexed rows within one block of ids: those of {@code ranges} that are not deleted.
      *
-     * @param index the number of the block
+     * @param index the number of the block, or the next free number
      * @param ranges ascending and disjoint
      * @param sources the last chunks of the segment, if the worker has asked for them
      */
