@@ -15,6 +15,7 @@ import org.gngtree.cluster.build.publish.RowFilePlan;
 import org.gngtree.cluster.build.workspace.BuildColumns;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.build.workspace.PayloadProfile;
 import org.gngtree.cluster.build.workspace.ProgressReporter;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Build;
@@ -22,6 +23,7 @@ import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.column.ColumnSizes;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.repair.InputRepair;
@@ -165,13 +167,21 @@ public final class BuildQueue {
             reportWaitingReason(build.id(), shortage.get());
             return false;
         }
+        Optional<String> split = findPendingSplit(catalog, build);
+        if (split.isPresent()) {
+            reportWaitingReason(build.id(), split.get());
+            return false;
+        }
         Build.Specification specification = build.specification();
-        long limit = BuildSizing.chooseSubtreeRowLimit(
+        long meanLimit = BuildSizing.chooseSubtreeRowLimit(
                 node,
                 build.resolveTreeParameters(),
                 specification.rowCount(),
                 catalog.requireDataset(specification.dataset()).dimension(),
                 BuildColumns.fromCatalog(catalog, build));
+        long limit = Math.max(
+                specification.leafSize(),
+                new PayloadProfile(node, services.edits, catalog, build).limitRowCount(meanLimit));
         leadership.commitCommand(new BuildCommands.StartBuild(
                 build.id(),
                 limit,
@@ -180,6 +190,14 @@ public final class BuildQueue {
                 catalog.resolveFeatureLevel(),
                 node.settings().trainingVariant()));
         return true;
+    }
+
+    private Optional<String> findPendingSplit(Catalog catalog, Build build) {
+        return new ColumnSizes(node, services.edits)
+                .findPendingSplit(
+                        catalog,
+                        catalog.getInput(build.id()),
+                        catalog.requireDataset(build.specification().dataset()).dimension());
     }
 
     /** Returns the reason if the reachable workers lack the disk space to start {@code build}. */
@@ -240,7 +258,9 @@ public final class BuildQueue {
                 }
                 Optional<String> failure = error.getCode() == ErrorCode.INTERNAL && ++defectCount >= MAX_DEFECT_COUNT
                         ? Optional.of("internal error: " + error.getMessage())
-                        : findLostInput(buildId, startNanoTime);
+                        : error.getCode() == ErrorCode.REQUEST_TOO_LARGE
+                                ? Optional.of(String.valueOf(error.getMessage()))
+                                : findLostInput(buildId, startNanoTime);
                 if (failure.isPresent()
                         && leadership.getCatalog().requireBuild(buildId).version() == null) {
                     leadership.commitCommand(new BuildCommands.FinishBuild(

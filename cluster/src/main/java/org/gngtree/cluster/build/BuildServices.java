@@ -12,6 +12,7 @@ import org.gngtree.cluster.build.source.SourcePlanner;
 import org.gngtree.cluster.build.train.CheckpointStore;
 import org.gngtree.cluster.build.train.LevelTrainer;
 import org.gngtree.cluster.build.workspace.Workspaces;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
@@ -29,6 +30,7 @@ public final class BuildServices {
 
     final BlobReplicator replicator;
     final ManifestCache manifests;
+    final EditCache edits;
     final VersionLoader versionLoader;
     final Workspaces workspaces;
     final SourceChooser sourceChooser;
@@ -55,6 +57,7 @@ public final class BuildServices {
 
         this.replicator = replicator;
         this.manifests = files.manifests();
+        this.edits = files.edits();
         this.versionLoader = versionLoader;
         workspaces = new Workspaces(files);
         sourceChooser = new SourceChooser(files);

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that remove deleted rows from the input, and record that they have left the disks. See journal/erasure.md. */
@@ -33,13 +35,29 @@ public final class ErasureCommands {
      * @param successor null if no row remains
      * @param blobs the files of {@code successor}
      * @param rowCounts the rows of {@code successor} in each imported file of {@code replaced}
+     * @param laterSuccessors the further parts of a chunk that is split, whose files are in {@code blobs} too; null for none, and for merged files
      */
-    public record Replacement(Chunk replaced, @Nullable Chunk successor, List<Blob> blobs, List<Integer> rowCounts) {
-        /** Returns the revision of the last correction that only the column file of {@code successor} has, or 0. */
+    public record Replacement(
+            Chunk replaced,
+            @Nullable Chunk successor,
+            List<Blob> blobs,
+            List<Integer> rowCounts,
+
+            @SinceLevel(FeatureLevels.LEVEL_2) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Chunk> laterSuccessors) {
+        Stream<Chunk> streamSuccessors() {
+            return Stream.concat(
+                    Stream.ofNullable(successor),
+                    Stream.ofNullable(laterSuccessors).flatMap(List::stream));
+        }
+
+        /** Returns the revision of the last correction that only the column files of the successors have, or 0. */
         long findNewFoldedRevision() {
-            return successor != null && successor.findFoldedRevision() > replaced.findFoldedRevision()
-                    ? successor.findFoldedRevision()
-                    : 0;
+            return streamSuccessors()
+                    .mapToLong(Chunk::findFoldedRevision)
+                    .filter(revision -> revision > replaced.findFoldedRevision())
+                    .max()
+                    .orElse(0);
         }
     }
 
@@ -129,8 +147,9 @@ public final class ErasureCommands {
                     continue;
                 }
                 List<Chunk> chunks = file.chunks().stream()
-                        .flatMap(chunk -> Stream.ofNullable(
-                                applicable.containsKey(chunk) ? applicable.get(chunk).successor : chunk))
+                        .flatMap(chunk -> applicable.containsKey(chunk)
+                                ? applicable.get(chunk).streamSuccessors()
+                                : Stream.of(chunk))
                         .toList();
                 if (chunks.stream().mapToLong(Chunk::rowCount).sum() < file.countRows()) {
                     edits = edits.withDeletedRows(file);

@@ -102,6 +102,13 @@ public final class ChunkColumnService {
         });
     }
 
+    /** Returns the ids of the stored rows of {@code chunk}. */
+    public ChunkIds fetchIds(Chunk chunk) {
+        return ChunkIds.fromBytes(callReplica(
+                        getFilteredFileName(chunk), SELECT_ROWS, new SelectRequest(chunk, RowFilter.All.ROWS.toBytes()))
+                .ids);
+    }
+
     /** Returns a test of whether the row of {@code chunk} with an id passes {@code filter}. */
     public LongPredicate selectIds(Chunk chunk, RowFilter filter) {
         if (!chunk.hasValues() || filter.isUnconditional()) {

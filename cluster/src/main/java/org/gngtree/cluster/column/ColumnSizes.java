@@ -13,7 +13,9 @@ public record ColumnSizes(NodeContext node, EditCache edits) {
     private static final long MAX_STORED_BYTES = 2L * ImportSession.MAX_CHUNK_BYTES;
 
     public static long getStoredBytes(Catalog catalog, Chunk chunk) {
-        return chunk.labelBlobName() == null ? 0 : catalog.requireBlob(chunk.labelBlobName()).size();
+        return chunk.labelBlobName() == null
+                ? 0
+                : catalog.requireBlob(chunk.labelBlobName()).size();
     }
 
     /** Returns whether the compaction can replace a chunk by several. */
@@ -38,7 +40,8 @@ public record ColumnSizes(NodeContext node, EditCache edits) {
     /** Returns whether {@code chunk} is oversized if its column files have {@code storedBytes}. */
     public boolean isOversized(Chunk chunk, int dimension, long storedBytes) {
         return chunk.rowCount() > 1
-                && (storedBytes > MAX_STORED_BYTES || estimateCorrectedBytes(chunk) > computeMaxCorrectedBytes(dimension));
+                && (storedBytes > MAX_STORED_BYTES
+                        || estimateCorrectedBytes(chunk) > computeMaxCorrectedBytes(dimension));
     }
 
     public boolean isOversized(Catalog catalog, Chunk chunk, int dimension) {

@@ -78,28 +78,51 @@ public final class UpdateService {
                         "set has 'label', but the filter matches rows that were imported without labels");
             }
             List<RowMatcher.LiveMatch> matches = committer.matcher.selectLiveRows(selections);
-            EditSection.Correction correction = new EditSection.Correction(EditCommitter.Plan.createDeletion(matches).uniteIds(), values);
-checkSize(catalog, current.dimension(), selections, matches, correction);
-return new EditCommitter.Plan(matches, List.of(correction));
-};
-}
+            EditSection.Correction correction = new EditSection.Correction(
+                    EditCommitter.Plan.createDeletion(matches).uniteIds(), values);
+            checkSize(catalog, current.dimension(), selections, matches, correction);
+            return new EditCommitter.Plan(matches, List.of(correction));
+        };
+    }
 
-/** Refuses values that an import would refuse for these rows, and those that need a split which the cluster cannot do yet. */
-private void checkSize(Catalog catalog, int dimension, List<RowMatcher.Selection> selections, List<RowMatcher.LiveMatch> matches, EditSection.Correction correction) {
-ColumnSizes sizes = new ColumnSizes(node, committer.edits);
-long maxBytes = sizes.computeMaxCorrectedBytes(dimension);
-long valueBytes = correction.values().values().stream().mapToLong(value -> value.text().length).sum();
-Map<String, Chunk> chunksByName = selections.stream().map(RowMatcher.Selection::chunk).collect(Collectors.toMap(Chunk::blobName, chunk -> chunk));
-for (RowMatcher.LiveMatch match : matches) {
-Chunk chunk = Objects.requireNonNull(chunksByName.get(match.rows().chunkName()));
-if (valueBytes * match.rows().rowCount() > Math.max(maxBytes, (long) chunk.rowCount() * ColumnSizes.MAX_MEAN_ROW_BYTES)) {
-throw new ApiException(ErrorCode.REQUEST_TOO_LARGE, "set has " + valueBytes + " bytes for " + match.rows().rowCount() + " of the rows from id " + chunk.firstId() + " to " + chunk.getLastId()
- + ", but a row's label and attributes may take 1,000 bytes on average; shorten the values or match fewer rows");
-}
-if (!ColumnSizes.canSplitChunks(catalog) && committer.edits.loadCorrections(chunk).appendCorrection(correction).estimateBytes(chunk) > maxBytes) {
-throw new ApiException(ErrorCode.CONFLICT, "the corrected values of the rows from id " + chunk.firstId() + " to " + chunk.getLastId() + " would exceed " + maxBytes
- + " bytes, which needs feature level " + FeatureLevels.LEVEL_2 + "; run finalize-upgrade first");
-}
-}
-}
+    /** Refuses values that an import would refuse for these rows, and those that need a split which the cluster cannot do yet. */
+    private void checkSize(
+            Catalog catalog,
+            int dimension,
+            List<RowMatcher.Selection> selections,
+            List<RowMatcher.LiveMatch> matches,
+            EditSection.Correction correction) {
+        ColumnSizes sizes = new ColumnSizes(node, committer.edits);
+        long maxBytes = sizes.computeMaxCorrectedBytes(dimension);
+        long valueBytes = correction.values().values().stream()
+                .mapToLong(value -> value.text().length)
+                .sum();
+        Map<String, Chunk> chunksByName = selections.stream()
+                .map(RowMatcher.Selection::chunk)
+                .collect(Collectors.toMap(Chunk::blobName, chunk -> chunk));
+        for (RowMatcher.LiveMatch match : matches) {
+            Chunk chunk = Objects.requireNonNull(chunksByName.get(match.rows().chunkName()));
+            if (valueBytes * match.rows().rowCount()
+                    > Math.max(maxBytes, (long) chunk.rowCount() * ColumnSizes.MAX_MEAN_ROW_BYTES)) {
+                throw new ApiException(
+                        ErrorCode.REQUEST_TOO_LARGE,
+                        "set has " + valueBytes + " bytes for " + match.rows().rowCount() + " of the rows from id "
+                                + chunk.firstId() + " to " + chunk.getLastId()
+                                + ", but a row's label and attributes may take 1,000 bytes on average; shorten the values or match fewer rows");
+            }
+            if (!ColumnSizes.canSplitChunks(catalog)
+                    && committer
+                                    .edits
+                                    .loadCorrections(chunk)
+                                    .appendCorrection(correction)
+                                    .estimateBytes(chunk)
+                            > maxBytes) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "the corrected values of the rows from id " + chunk.firstId() + " to " + chunk.getLastId()
+                                + " would exceed " + maxBytes + " bytes, which needs feature level "
+                                + FeatureLevels.LEVEL_2 + "; run finalize-upgrade first");
+            }
+        }
+    }
 }

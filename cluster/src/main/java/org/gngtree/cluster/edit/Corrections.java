@@ -86,24 +86,26 @@ public final class Corrections {
     }
 
     /** Returns these corrections followed by {@code correction}. */
-public Corrections appendCorrection(EditSection.Correction correction) {
-return concatenateAll(List.of(this, new Corrections(correction.pendingIds(), correction.values(), List.of())));
-}
+    public Corrections appendCorrection(EditSection.Correction correction) {
+        return concatenateAll(List.of(this, new Corrections(correction.pendingIds(), correction.values(), List.of())));
+    }
 
-public boolean isEmpty() { return types.isEmpty(); }
+    public boolean isEmpty() {
+        return types.isEmpty();
+    }
 
-/** Returns an upper bound of the size of the corrected columns of {@code chunk}, without their stored strings. A null takes space too. */
-public long estimateBytes(Chunk chunk) {
-long byteCount = 0;
-for (Map.Entry<String, AttributeType> column : types.entrySet()) {
-TextSize text = measureText(column.getKey(), chunk);
-if (text.rowCount > 0) {
-int rowBytes = column.getValue() == AttributeType.STRING ? Integer.BYTES : Long.BYTES;
-byteCount += (long) chunk.rowCount() * rowBytes + text.byteCount;
-}
-}
-return byteCount;
-}
+    /** Returns an upper bound of the size of the corrected columns of {@code chunk}, without their stored strings. A null takes space too. */
+    public long estimateBytes(Chunk chunk) {
+        long byteCount = 0;
+        for (Map.Entry<String, AttributeType> column : types.entrySet()) {
+            TextSize text = measureText(column.getKey(), chunk);
+            if (text.rowCount > 0) {
+                int rowBytes = column.getValue() == AttributeType.STRING ? Integer.BYTES : Long.BYTES;
+                byteCount += (long) chunk.rowCount() * rowBytes + text.byteCount;
+            }
+        }
+        return byteCount;
+    }
 
     /** Returns the new value of column {@code key} in row {@code id} as a column of one row, or null if no correction sets it. */
     public @Nullable AttributeColumn findValue(long id, String key) {
@@ -115,6 +117,24 @@ return byteCount;
             value = children.get(index).findValue(id, key);
         }
         return value;
+    }
+
+    /** Returns the size of the new values of the rows {@code rowIds}. */
+    public PayloadSize measureValues(long[] rowIds) {
+        Corrections tree = uniteFiles();
+        long totalBytes = 0;
+        long maxRowBytes = 0;
+        for (int row :
+                tree.selectRows(rowIds.length, index -> rowIds[index]).stream().toArray()) {
+            long rowBytes = 0;
+            for (String key : types.keySet()) {
+                AttributeColumn value = tree.findValue(rowIds[row], key);
+                rowBytes += value == null ? 0 : value.countBytes();
+            }
+            totalBytes += rowBytes;
+            maxRowBytes = Math.max(maxRowBytes, rowBytes);
+        }
+        return new PayloadSize(totalBytes, maxRowBytes);
     }
 
     /** Returns the corrected ones of {@code rowCount} rows, whose ids {@code idFunction} returns. It takes one lookup per row. */
@@ -182,27 +202,27 @@ return byteCount;
     }
 
     private TextSize measureText(String key, Chunk chunk) {
-long maxRowCount = ids == null ? chunk.rowCount() : ids.countIds(chunk.firstId(), chunk.getLastId());
-if (maxRowCount == 0 || !types.containsKey(key)) {
-return new TextSize(0, 0, 0);
-}
-AttributeColumn value = values.get(key);
-if (value != null) {
-return new TextSize(maxRowCount, maxRowCount * value.text().length, value.text().length);
-}
-long rowCount = 0;
-long byteCount = 0;
-int maxValueBytes = 0;
-for (Corrections child : children) {
-TextSize size = child.measureText(key, chunk);
-rowCount = Math.min(maxRowCount, rowCount + size.rowCount);
-byteCount += size.byteCount;
-maxValueBytes = Math.max(maxValueBytes, size.maxValueBytes);
-}
-return new TextSize(rowCount, Math.min(byteCount, rowCount * maxValueBytes), maxValueBytes);
-}
+        long maxRowCount = ids == null ? chunk.rowCount() : ids.countIds(chunk.firstId(), chunk.getLastId());
+        if (maxRowCount == 0 || !types.containsKey(key)) {
+            return new TextSize(0, 0, 0);
+        }
+        AttributeColumn value = values.get(key);
+        if (value != null) {
+            return new TextSize(maxRowCount, maxRowCount * value.text().length, value.text().length);
+        }
+        long rowCount = 0;
+        long byteCount = 0;
+        int maxValueBytes = 0;
+        for (Corrections child : children) {
+            TextSize size = child.measureText(key, chunk);
+            rowCount = Math.min(maxRowCount, rowCount + size.rowCount);
+            byteCount += size.byteCount;
+            maxValueBytes = Math.max(maxValueBytes, size.maxValueBytes);
+        }
+        return new TextSize(rowCount, Math.min(byteCount, rowCount * maxValueBytes), maxValueBytes);
+    }
 
-private void correctSelection(BitSet selected, Condition condition, BitSet rows, IntToLongFunction idFunction) {
+    private void correctSelection(BitSet selected, Condition condition, BitSet rows, IntToLongFunction idFunction) {
         IdentityHashMap<AttributeColumn, Boolean> decisions = new IdentityHashMap<>();
         Function<AttributeColumn, Boolean> test =
                 value -> condition.selectValues(value, 1).get(0);
@@ -227,8 +247,9 @@ private void correctSelection(BitSet selected, Condition condition, BitSet rows,
                 builder.addNull();
             }
         }
-        return builder.buildColumn(); }
+        return builder.buildColumn();
+    }
 
-/** Upper bounds of the rows that have a new value in one column, of the size of those strings, and of the size of one. */
-private record TextSize(long rowCount, long byteCount, int maxValueBytes) {}
+    /** Upper bounds of the rows that have a new value in one column, of the size of those strings, and of the size of one. */
+    private record TextSize(long rowCount, long byteCount, int maxValueBytes) {}
 }

@@ -139,15 +139,17 @@ public final class IdSet {
     }
 
     /** Returns the number of ids from {@code firstId} to {@code lastId}, without listing them. */
-long countIds(long firstId, long lastId) {
-long count = 0;
-for (int index = 0; index < segments.length; index++) {
-count += bitmaps[index].rangeCardinality(Math.clamp(firstId - toId(index, 0), 0, SEGMENT_ID_COUNT), Math.clamp(lastId + 1 - toId(index, 0), 0, SEGMENT_ID_COUNT));
-}
-return count;
-}
+    long countIds(long firstId, long lastId) {
+        long count = 0;
+        for (int index = 0; index < segments.length; index++) {
+            count += bitmaps[index].rangeCardinality(
+                    Math.clamp(firstId - toId(index, 0), 0, SEGMENT_ID_COUNT),
+                    Math.clamp(lastId + 1 - toId(index, 0), 0, SEGMENT_ID_COUNT));
+        }
+        return count;
+    }
 
-/** Returns the ids from {@code firstId} to {@code lastId}, ascending. */
+    /** Returns the ids from {@code firstId} to {@code lastId}, ascending. */
     public long[] listIds(long firstId, long lastId) {
         LongStream.Builder ids = LongStream.builder();
         for (int index = 0; index < segments.length && toId(index, 0) <= lastId; index++) {

@@ -57,7 +57,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
      */
     public Optional<ApiException> recoverChunks(String name, boolean acceptsMissingRows) {
         ChunkReplacer replacer =
-                new ChunkReplacer(node, node::getCatalog, node.catalogClient()::submitCommand, _ -> {});
+                new ChunkReplacer(node, edits, node::getCatalog, node.catalogClient()::submitCommand, _ -> {});
         for (int failureCount = 0; failureCount < MAX_FAILURE_COUNT; ) {
             Catalog catalog = node.catalogClient().readLatest();
             Dataset dataset = catalog.requireDataset(name);

@@ -26,7 +26,9 @@ import org.slf4j.LoggerFactory;
  * @param onFailure receives each chunk whose successor was not written
  */
 record ChunkReplacer(
-        NodeContext node, EditCache edits, Supplier<Catalog> catalogSupplier,
+        NodeContext node,
+        EditCache edits,
+        Supplier<Catalog> catalogSupplier,
         ToLongFunction<Command> committer,
         Consumer<Chunk> onFailure) {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkReplacer.class);
@@ -44,12 +46,17 @@ record ChunkReplacer(
         long ownerId = committer.applyAsLong(
                 EditCommands.createOwner(dataset, node.scheduler().getRandomLong()));
         Catalog catalog = catalogSupplier.get();
-AtomicInteger nextIndex = new AtomicInteger(tasks.size());
+        AtomicInteger nextIndex = new AtomicInteger(tasks.size());
         List<Optional<ErasureCommands.Replacement>> results = node.tasks()
                 .mapParallel(
                         IntStream.range(0, tasks.size()).boxed().toList(),
                         Math.max(1, catalog.listWorkers().size()),
-                        index -> tryRewriteChunk(catalog, dataset, ownerId, part -> part == 0 ? index : nextIndex.getAndIncrement(), tasks.get(index)));
+                        index -> tryRewriteChunk(
+                                catalog,
+                                dataset,
+                                ownerId,
+                                part -> part == 0 ? index : nextIndex.getAndIncrement(),
+                                tasks.get(index)));
         IntStream.range(0, tasks.size())
                 .filter(index -> results.get(index).isEmpty())
                 .forEach(index -> onFailure.accept(tasks.get(index).erasable.chunk()));
@@ -67,38 +74,60 @@ AtomicInteger nextIndex = new AtomicInteger(tasks.size());
     }
 
     /** {@code indexFunction} returns the index in the import of each part of the chunk. */
-private Optional<ErasureCommands.Replacement> tryRewriteChunk(Catalog catalog, Dataset dataset, long ownerId, IntUnaryOperator indexFunction, Task task) {
-try {
-List<ChunkRewriter.Result> results = new ArrayList<>();
-for (long[] boundaryIds : divideChunk(catalog, dataset, task)) {
-results.add(ChunkRewriter.requestRewrite(node, new ChunkRewriter.Request(
- ownerId, indexFunction.applyAsInt(results.size()), catalog.computeDatasetKey(dataset.name()), task.erasable,
- task.sources.stream().filter(source -> source.lastUsedId() >= boundaryIds[0] && source.firstUsedId() < boundaryIds[boundaryIds.length - 1]).toList(), boundaryIds)));
-}
-List<Chunk> successors = results.stream().flatMap(result -> Stream.ofNullable(result.chunk())).toList();
-return Optional.of(new ErasureCommands.Replacement(task.erasable.chunk(), successors.isEmpty() ? null : successors.getFirst(),
- results.stream().flatMap(result -> result.blobs().stream()).toList(), results.getFirst().rowCounts(),
- successors.size() > 1 ? List.copyOf(successors.subList(1, successors.size())) : null));
-} catch (ApiException error) { LOG.warn("Compacting chunk {} failed: {}", task.erasable.chunk().blobName(), error.getMessage());
+    private Optional<ErasureCommands.Replacement> tryRewriteChunk(
+            Catalog catalog, Dataset dataset, long ownerId, IntUnaryOperator indexFunction, Task task) {
+        try {
+            List<ChunkRewriter.Result> results = new ArrayList<>();
+            for (long[] boundaryIds : divideChunk(catalog, dataset, task)) {
+                results.add(ChunkRewriter.requestRewrite(
+                        node,
+                        new ChunkRewriter.Request(
+                                ownerId,
+                                indexFunction.applyAsInt(results.size()),
+                                catalog.computeDatasetKey(dataset.name()),
+                                task.erasable,
+                                task.sources.stream()
+                                        .filter(source -> source.lastUsedId() >= boundaryIds[0]
+                                                && source.firstUsedId() < boundaryIds[boundaryIds.length - 1])
+                                        .toList(),
+                                boundaryIds)));
+            }
+            List<Chunk> successors = results.stream()
+                    .flatMap(result -> Stream.ofNullable(result.chunk()))
+                    .toList();
+            return Optional.of(new ErasureCommands.Replacement(
+                    task.erasable.chunk(),
+                    successors.isEmpty() ? null : successors.getFirst(),
+                    results.stream().flatMap(result -> result.blobs().stream()).toList(),
+                    results.getFirst().rowCounts(),
+                    successors.size() > 1 ? List.copyOf(successors.subList(1, successors.size())) : null));
+        } catch (ApiException error) {
+            LOG.warn("Compacting chunk {} failed: {}", task.erasable.chunk().blobName(), error.getMessage());
             return Optional.empty();
         }
     }
 
     /** Returns the {@link ChunkRewriter.Request#boundaryIds} of each successor. Merged files keep one chunk; {@link FileRegrouper} splits theirs. */
-private List<long[]> divideChunk(Catalog catalog, Dataset dataset, Task task) {
-Chunk chunk = task.erasable.chunk();
-long[] fileBoundaries = dataset.input().listFileBoundaries(chunk);
-ColumnSizes sizes = new ColumnSizes(node, edits);
-long storedBytes = task.sources.stream().mapToLong(ChunkRewriter.Source::getColumnBytes).sum();
-if (task.sources.isEmpty() || fileBoundaries.length > 2 || !ColumnSizes.canSplitChunks(catalog) || !sizes.isOversized(chunk, dataset.dimension(), storedBytes)) {
-return List.of(fileBoundaries);
-}
-long idCount = sizes.choosePartIdCount(chunk, dataset.dimension(), storedBytes);
-return LongStream.iterate(chunk.firstId(), id -> id <= chunk.getLastId(), id -> id + idCount)
- .mapToObj(id -> new long[] {id, Math.min(id + idCount, chunk.getLastId() + 1)}).toList();
-}
+    private List<long[]> divideChunk(Catalog catalog, Dataset dataset, Task task) {
+        Chunk chunk = task.erasable.chunk();
+        long[] fileBoundaries = dataset.input().listFileBoundaries(chunk);
+        ColumnSizes sizes = new ColumnSizes(node, edits);
+        long storedBytes = task.sources.stream()
+                .mapToLong(ChunkRewriter.Source::getColumnBytes)
+                .sum();
+        if (task.sources.isEmpty()
+                || fileBoundaries.length > 2
+                || !ColumnSizes.canSplitChunks(catalog)
+                || !sizes.isOversized(chunk, dataset.dimension(), storedBytes)) {
+            return List.of(fileBoundaries);
+        }
+        long idCount = sizes.choosePartIdCount(chunk, dataset.dimension(), storedBytes);
+        return LongStream.iterate(chunk.firstId(), id -> id <= chunk.getLastId(), id -> id + idCount)
+                .mapToObj(id -> new long[] {id, Math.min(id + idCount, chunk.getLastId() + 1)})
+                .toList();
+    }
 
-static int countBatchChunks(Catalog catalog) {
+    static int countBatchChunks(Catalog catalog) {
         return Math.min(
                 MAX_BATCH_CHUNK_COUNT,
                 BATCH_CHUNKS_PER_WORKER * catalog.listWorkers().size());

@@ -55,7 +55,8 @@ public final class ChunkRewriter {
     private static final RpcMethod<String, Blob> DESCRIBE = RpcMethod.define(
             "erasure.describe", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(1), String.class, Blob.class);
 
-    /** The kept columns exist in a block, while they grow, and as the result. */ private static final int COLUMN_COPY_COUNT = 3;
+    /** The kept columns exist in a block, while they grow, and as the result. */
+    private static final int COLUMN_COPY_COUNT = 3;
 
     /** The ids of a row in a few arrays. */
     private static final int ID_BYTES_PER_ROW = 48;
@@ -129,8 +130,10 @@ public final class ChunkRewriter {
                         .mapToLong(source -> source.rowFile.size() / Float.BYTES / dimension)
                         .sum());
         long byteCount = (long) maxRowCount * (dimension * Float.BYTES + ID_BYTES_PER_ROW)
-                + request.sources.stream().mapToLong(source -> estimateSourceBytes(request, source)).sum();
-node.memory().checkAffordable(byteCount, "rewriting chunk " + chunk.blobName());
+                + request.sources.stream()
+                        .mapToLong(source -> estimateSourceBytes(request, source))
+                        .sum();
+        node.memory().checkAffordable(byteCount, "rewriting chunk " + chunk.blobName());
         List<Blob> localFiles = new ArrayList<>();
         Result result;
         try (var _ = node.memory().reserveBytes(MemoryPool.IMPORTS, byteCount)) {
@@ -170,10 +173,12 @@ node.memory().checkAffordable(byteCount, "rewriting chunk " + chunk.blobName());
                 localFiles.stream()
                         .map(file -> replicator.replicateLocalBlob(file, request.index))
                         .toList(),
-                result.rowCounts); }
+                result.rowCounts);
+    }
 
     /** Returns the corrections to fold that the column file of {@code source} lacks. */
-    private Corrections loadMissingCorrections(Request request, Source source) { Chunk chunk = request.erasable.chunk().selectRevision(request.erasable.revision());
+    private Corrections loadMissingCorrections(Request request, Source source) {
+        Chunk chunk = request.erasable.chunk().selectRevision(request.erasable.revision());
         return edits.loadCorrections(chunk.withEdits(
                 List.of(),
                 chunk.corrections().stream()
@@ -182,14 +187,18 @@ node.memory().checkAffordable(byteCount, "rewriting chunk " + chunk.blobName());
     }
 
     /** A part of a split takes its share of the columns, and the whole files while it reads them. */
-private long estimateSourceBytes(Request request, Source source) {
-long storedBytes = source.getColumnBytes();
-long correctedBytes = loadMissingCorrections(request, source).estimateBytes(request.erasable.chunk());
-long usedIdCount = Math.min(source.lastUsedId + 1, request.findEndId()) - Math.max(source.firstUsedId, request.boundaryIds[0]);
-double keptBytes = Math.max(0, usedIdCount) * ((double) storedBytes / (source.lastUsedId + 1 - source.firstId)
- + (double) correctedBytes / request.erasable.chunk().rowCount());
-return (isLocal(source.rowFile) ? 0 : source.rowFile.size()) + storedBytes + (long) (COLUMN_COPY_COUNT * keptBytes);
-}
+    private long estimateSourceBytes(Request request, Source source) {
+        long storedBytes = source.getColumnBytes();
+        long correctedBytes = loadMissingCorrections(request, source).estimateBytes(request.erasable.chunk());
+        long usedIdCount = Math.min(source.lastUsedId + 1, request.findEndId())
+                - Math.max(source.firstUsedId, request.boundaryIds[0]);
+        double keptBytes = Math.max(0, usedIdCount)
+                * ((double) storedBytes / (source.lastUsedId + 1 - source.firstId)
+                        + (double) correctedBytes / request.erasable.chunk().rowCount());
+        return (isLocal(source.rowFile) ? 0 : source.rowFile.size())
+                + storedBytes
+                + (long) (COLUMN_COPY_COUNT * keptBytes);
+    }
 
     private boolean isLocal(Blob file) {
         return file.replicas().contains(node.getName());
@@ -372,9 +381,12 @@ return (isLocal(source.rowFile) ? 0 : source.rowFile.size()) + storedBytes + (lo
             return new Source(rowFile, columnFile, firstId, listed, newFirstId, newLastId);
         }
 
-        long getColumnBytes() { return columnFile == null ? 0 : columnFile.size(); }
+        long getColumnBytes() {
+            return columnFile == null ? 0 : columnFile.size();
+        }
 
-long findFoldedRevision() { return columnFile == null ? 0 : BlobNames.getFoldedRevision(columnFile.name());
+        long findFoldedRevision() {
+            return columnFile == null ? 0 : BlobNames.getFoldedRevision(columnFile.name());
         }
     }
 

@@ -25,7 +25,7 @@ import org.gngtree.cluster.storage.ReplicaHealth;
 final class Compactor {
     private static final int MAX_BATCH_MERGE_COUNT = 16;
     private static final int MAX_BATCH_SPLIT_COUNT = 3;
-private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(2);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(2);
 
     private final NodeContext node;
     private final Leadership leadership;
@@ -33,7 +33,7 @@ private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(2);
     private final Predicate<String> isUnrestorable;
     private final ChunkReplacer replacer;
     private final FileRegrouper regrouper;
-private final ColumnSizes sizes;
+    private final ColumnSizes sizes;
 
     /** The chunks whose last attempt has failed. */
     private final Map<String, Backoff> backoffs = new ConcurrentHashMap<>();
@@ -44,9 +44,10 @@ private final ColumnSizes sizes;
         this.leadership = leadership;
         this.recovery = recovery;
         this.isUnrestorable = isUnrestorable;
-        this.replacer = new ChunkReplacer(node, recovery.edits(), leadership::getCatalog, leadership::commitCommand, this::delayRetry);
+        this.replacer = new ChunkReplacer(
+                node, recovery.edits(), leadership::getCatalog, leadership::commitCommand, this::delayRetry);
         this.sizes = new ColumnSizes(node, recovery.edits());
-this.regrouper = new FileRegrouper(node);
+        this.regrouper = new FileRegrouper(node);
     }
 
     /** Compacts each dataset until nothing is left, or a batch makes no progress. */
@@ -56,7 +57,8 @@ this.regrouper = new FileRegrouper(node);
             Tasks.tryAction("Compacting " + name, () -> {
                 dropSupersededFiles(name);
                 for (boolean hasProgress = true; hasProgress && leadership.isCurrent(); ) {
-                    hasProgress = recoverChunks(name) || (isDecided(name) && (splitBatch(name) || compactBatch(name) || mergeBatch(name)));
+                    hasProgress = recoverChunks(name)
+                            || (isDecided(name) && (splitBatch(name) || compactBatch(name) || mergeBatch(name)));
                 }
             });
         }
@@ -78,40 +80,46 @@ this.regrouper = new FileRegrouper(node);
     }
 
     /** Splits oversized chunks without applying an edit, so no retained version prevents it. See {@link ColumnSizes}. */
-private boolean splitBatch(String name) {
-Catalog catalog = leadership.getCatalog();
-Dataset dataset = catalog.requireDataset(name);
-if (!ColumnSizes.canSplitChunks(catalog) || new InputReaders(catalog, dataset).forbidsReplacement()) {
-return false;
-}
-List<ChunkReplacer.Task> tasks = new ArrayList<>();
-for (InputFile file : dataset.input().files()) {
-for (Chunk chunk : file.chunks()) {
-if (tasks.size() == MAX_BATCH_SPLIT_COUNT || !needsSplit(catalog, chunk, dataset.dimension())) {
-continue;
-}
-if (file.merged() != null) {
-delayRetry(chunk);
-return regrouper.splitFiles(dataset, file, Math.min(chunk.rowCount() / 2, sizes.choosePartIdCount(chunk, dataset.dimension(), ColumnSizes.getStoredBytes(catalog, chunk))));
-}
-InputReaders.ErasableChunk unedited = new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT);
-tasks.add(new ChunkReplacer.Task(unedited, List.of(ChunkRewriter.Source.fromChunk(catalog, unedited))));
-}
-}
-return replacer.replaceChunks(dataset, tasks, false);
-}
+    private boolean splitBatch(String name) {
+        Catalog catalog = leadership.getCatalog();
+        Dataset dataset = catalog.requireDataset(name);
+        if (!ColumnSizes.canSplitChunks(catalog) || new InputReaders(catalog, dataset).forbidsReplacement()) {
+            return false;
+        }
+        List<ChunkReplacer.Task> tasks = new ArrayList<>();
+        for (InputFile file : dataset.input().files()) {
+            for (Chunk chunk : file.chunks()) {
+                if (tasks.size() == MAX_BATCH_SPLIT_COUNT || !needsSplit(catalog, chunk, dataset.dimension())) {
+                    continue;
+                }
+                if (file.merged() != null) {
+                    delayRetry(chunk);
+                    return regrouper.splitFiles(
+                            dataset,
+                            file,
+                            Math.min(
+                                    chunk.rowCount() / 2,
+                                    sizes.choosePartIdCount(
+                                            chunk, dataset.dimension(), ColumnSizes.getStoredBytes(catalog, chunk))));
+                }
+                InputReaders.ErasableChunk unedited = new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT);
+                tasks.add(new ChunkReplacer.Task(unedited, List.of(ChunkRewriter.Source.fromChunk(catalog, unedited))));
+            }
+        }
+        return replacer.replaceChunks(dataset, tasks, false);
+    }
 
-/** An unreadable edit file delays only the chunks that need it. */
-private boolean needsSplit(Catalog catalog, Chunk chunk, int dimension) {
-try {
-return chunk.hasValues() && isDue(chunk) && sizes.isOversized(catalog, chunk, dimension);
-} catch (ApiException _) {
-delayRetry(chunk);
-return false;
-}
-}
+    /** An unreadable edit file delays only the chunks that need it. */
+    private boolean needsSplit(Catalog catalog, Chunk chunk, int dimension) {
+        try {
+            return chunk.hasValues() && isDue(chunk) && sizes.isOversized(catalog, chunk, dimension);
+        } catch (ApiException _) {
+            delayRetry(chunk);
+            return false;
+        }
+    }
 
-private boolean mergeBatch(String name) {
+    private boolean mergeBatch(String name) {
         Catalog catalog = leadership.getCatalog();
         Dataset dataset = catalog.requireDataset(name);
         return regrouper.mergeFiles(

@@ -24,6 +24,8 @@ import org.gngtree.cluster.catalog.ExportedFile;
 import org.gngtree.cluster.catalog.ExportedPart;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.catalog.SnapshotChunks;
+import org.gngtree.cluster.column.ColumnSizes;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.ingest.ImportSupervisor;
 import org.gngtree.cluster.membership.NodeContext;
@@ -59,6 +61,13 @@ public final class ExportService {
     public long openExport(String dataset, String key, ClientRequest request) {
         Catalog catalog = node.catalogClient().readLatest();
         new LostEdits(catalog).checkReadable(catalog, dataset);
+        Optional.ofNullable(catalog.datasets().get(dataset))
+                .flatMap(current -> new ColumnSizes(node, edits)
+                        .findPendingSplit(
+                                catalog, SnapshotChunks.selectCurrent(current).listChunks(), current.dimension()))
+                .ifPresent(reason -> {
+                    throw new ApiException(ErrorCode.UNAVAILABLE, reason + "; repeat the request");
+                });
         return node.catalogClient().submitCommand(request.wrapCommand(new ExportCommands.BeginExport(key, dataset)));
     }
 
@@ -76,7 +85,7 @@ public final class ExportService {
 
     public byte[] downloadPart(String dataset, long id, int index) {
         Chunk chunk = requirePlan(dataset, id).requireChunk(index);
-        long partBytes = PartEncoder.estimatePartBytes(node.getCatalog(), chunk);
+        long partBytes = encoder.estimatePartBytes(node.getCatalog(), chunk);
         RequestMemory.findCurrent()
                 .ifPresent(memory -> memory.reserveAhead(RESPONSE_COPY_COUNT * partBytes, MAX_MEMORY_WAIT));
         return encodePart(dataset, id, index, contents -> contents);
@@ -106,7 +115,7 @@ public final class ExportService {
                     chunk.countLiveRows(),
                     chunk.findFirstLiveId(),
                     chunk.findLastLiveId(),
-                    PartEncoder.countColumnBytes(catalog, chunk)));
+                    new ColumnSizes(node, edits).estimateColumnBytes(catalog, chunk)));
         }
         Optional<Build.Specification> build = current.findLatestVersion()
                 .map(version -> catalog.requireBuild(version.buildId()).specification());

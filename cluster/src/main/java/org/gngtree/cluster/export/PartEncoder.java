@@ -44,11 +44,13 @@ public final class PartEncoder {
     }
 
     /** Throws if this node cannot afford the part. */
-long estimatePartBytes(Catalog catalog, Chunk chunk) {
-long partBytes = catalog.requireBlob(chunk.blobName()).size() + new ColumnSizes(node, edits).estimateColumnBytes(catalog, chunk) + (long) chunk.rowCount() * ROW_OVERHEAD_BYTES;
-node.memory().checkAffordable(COPY_COUNT * partBytes, "exporting chunk " + chunk.blobName());
-return partBytes;
-}
+    long estimatePartBytes(Catalog catalog, Chunk chunk) {
+        long partBytes = catalog.requireBlob(chunk.blobName()).size()
+                + new ColumnSizes(node, edits).estimateColumnBytes(catalog, chunk)
+                + (long) chunk.rowCount() * ROW_OVERHEAD_BYTES;
+        node.memory().checkAffordable(COPY_COUNT * partBytes, "exporting chunk " + chunk.blobName());
+        return partBytes;
+    }
 
     /** Returns what {@code consumer} makes of the file, whose memory is reserved until then. */
     <T> T encodePart(Catalog catalog, Chunk chunk, ExportPart.Layout layout, Function<byte[], T> consumer) {
@@ -73,14 +75,16 @@ return partBytes;
             int[] liveRows = IntStream.range(0, chunk.rowCount())
                     .filter(row -> Arrays.binarySearch(deletedIds, rows.getId(row)) < 0)
                     .toArray();
-            Map<String, AttributeColumn> values = new CorrectedColumns(columnName == null ? null : new ColumnFile(new ArrayByteSource(columnFile), columnName), chunk.firstId(), corrections)
- .readValues(Arrays.stream(liveRows).mapToLong(rows::getId).toArray());
+            Map<String, AttributeColumn> values = new CorrectedColumns(
+                            columnName == null ? null : new ColumnFile(new ArrayByteSource(columnFile), columnName),
+                            chunk.firstId(),
+                            corrections)
+                    .readValues(Arrays.stream(liveRows).mapToLong(rows::getId).toArray());
             ColumnSet columns = values.isEmpty() ? null : ColumnSet.fromColumns(values);
             if (liveRows.length < chunk.rowCount()) {
                 IntStream.range(0, liveRows.length).forEach(row -> rows.copyRows(rows, liveRows[row], row, 1));
                 rows.clear();
                 rows.reserveRows(liveRows.length);
-                
             }
             if (InputChecksum.sumContents(chunk.firstId(), rows, _ -> true) != chunk.computeLiveContentHash()) {
                 throw new ApiException(

@@ -100,18 +100,28 @@ public final class MemoryBudget {
     }
 
     /**
- * Throws {@link ErrorCode#REQUEST_TOO_LARGE} if {@code byteCount} bytes, which {@code work} needs, would endanger the node. A pool admits its
- * only reservation at any size, so work whose size has no other bound calls this first.
- */
-public void checkAffordable(long byteCount, String work) {
-long maxBytes = Math.max(heapBytes, MemoryPool.FULL_GUARANTEE_HEAP_BYTES) / 2;
-if (byteCount > maxBytes) {
-throw new ApiException(ErrorCode.REQUEST_TOO_LARGE, work + " needs " + byteCount + " bytes of memory for its labels and attributes, and the limit is " + maxBytes
- + "; run finalize-upgrade if it is pending and repeat the request, or give the nodes a larger heap");
-}
-}
+     * Throws {@link ErrorCode#REQUEST_TOO_LARGE} if {@code byteCount} bytes, which {@code work} needs, would endanger the node. A pool admits its
+     * only reservation at any size, so work whose size has no other bound calls this first.
+     */
+    public void checkAffordable(long byteCount, String work) {
+        if (!isAffordable(byteCount)) {
+            throw new ApiException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    work + " needs " + byteCount + " bytes of memory for its labels and attributes, and the limit is "
+                            + getMaxAffordableBytes()
+                            + "; run finalize-upgrade if it is pending and repeat the request, or give the nodes a larger heap");
+        }
+    }
 
-/** Like {@link #reserveBytes(MemoryPool, long)}, but throws {@link ErrorCode#OVERLOADED} after {@code timeout}. */
+    public boolean isAffordable(long byteCount) {
+        return byteCount <= getMaxAffordableBytes();
+    }
+
+    private long getMaxAffordableBytes() {
+        return Math.max(heapBytes, MemoryPool.FULL_GUARANTEE_HEAP_BYTES) / 2;
+    }
+
+    /** Like {@link #reserveBytes(MemoryPool, long)}, but throws {@link ErrorCode#OVERLOADED} after {@code timeout}. */
     public Reservation reserveBytes(MemoryPool pool, long byteCount, Duration timeout) {
         return Tasks.joinUnwrapped(startReservation(pool, byteCount, timeout));
     }

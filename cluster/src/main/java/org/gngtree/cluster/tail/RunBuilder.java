@@ -3,7 +3,6 @@ package org.gngtree.cluster.tail;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -35,9 +34,9 @@ final class RunBuilder {
     private static final long MAX_SMALL_RUN_BYTES = 4 << 20;
 
     /** Columns exist in their source, while they grow, and as the result. */
-private static final int COLUMN_COPY_COUNT = 3;
+    private static final int COLUMN_COPY_COUNT = 3;
 
-private final NodeContext node;
+    private final NodeContext node;
     private final BlobTransfer transfer;
     private final EditCache edits;
 
@@ -57,8 +56,13 @@ private final NodeContext node;
         long maxSourceBytes =
                 sources.stream().mapToLong(Source::countBytes).max().orElseThrow();
         int fetchCount = Math.clamp(MAX_FETCH_BYTES / maxSourceBytes, 1, Math.min(MAX_FETCH_COUNT, sources.size()));
-        long runBytes = sources.stream().mapToLong(source -> source.rowFile().size()
- + COLUMN_COPY_COUNT * (source.countBytes() - source.rowFile().size() + new ColumnSizes(node, edits).estimateCorrectedBytes(source.chunk()))).sum();
+        long runBytes = sources.stream()
+                .mapToLong(source -> source.rowFile().size()
+                        + COLUMN_COPY_COUNT
+                                * (source.countBytes()
+                                        - source.rowFile().size()
+                                        + new ColumnSizes(node, edits).estimateCorrectedBytes(source.chunk())))
+                .sum();
         try (var _ = reserveMemory(dimension, rowCount, runBytes + 2L * fetchCount * maxSourceBytes)) {
             RowCollector collector = new RowCollector(dimension, rowCount);
             for (int start = 0; start < sources.size(); start += fetchCount) {
@@ -88,7 +92,8 @@ private final NodeContext node;
     TailRun mergeRuns(int dimension, IdRange range, long editRevision, List<SelectedRows> parts) {
         int rowCount = SelectedRows.countRows(parts);
         long runBytes = parts.stream()
-                .mapToLong(part -> part.run().computeMemoryBytes() + (COLUMN_COPY_COUNT - 1) * part.run().countColumnBytes())
+                .mapToLong(part -> part.run().computeMemoryBytes()
+                        + (COLUMN_COPY_COUNT - 1) * part.run().countColumnBytes())
                 .sum();
         try (var _ = reserveMemory(dimension, rowCount, runBytes)) {
             return node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
@@ -102,7 +107,7 @@ private final NodeContext node;
     /** The index exists three times while it is built: in a growing buffer, as a file, and decoded. */
     private MemoryBudget.Reservation reserveMemory(int dimension, int rowCount, long contentBytes) {
         long byteCount = contentBytes + rowCount * TailRun.estimateRowBytes(dimension) * 3 / 4;
-node.memory().checkAffordable(byteCount, "searching " + rowCount + " unindexed rows");
+        node.memory().checkAffordable(byteCount, "searching " + rowCount + " unindexed rows");
         return node.memory()
                 .reserveBytes(
                         byteCount <= MAX_SMALL_RUN_BYTES ? MemoryPool.BATCH_SEARCHES : MemoryPool.BACKGROUND_SEARCHES,
@@ -130,8 +135,17 @@ node.memory().checkAffordable(byteCount, "searching " + rowCount + " unindexed r
                             && rows.getId(row) <= range.lastId()
                             && Arrays.binarySearch(deletedIds, rows.getId(row)) < 0)
                     .toArray();
-            ColumnFile file = columnBytes == null ? null : new ColumnFile(new ArrayByteSource(columnBytes), Objects.requireNonNull(chunk.labelBlobName()));
-destination.addRows(rows, liveRows, new CorrectedColumns(file, chunk.firstId(), corrections).readValues(Arrays.stream(liveRows).mapToLong(rows::getId).toArray()), RowGroups.createRange(0, liveRows.length));
-}
+            ColumnFile file = columnBytes == null
+                    ? null
+                    : new ColumnFile(new ArrayByteSource(columnBytes), Objects.requireNonNull(chunk.labelBlobName()));
+            destination.addRows(
+                    rows,
+                    liveRows,
+                    new CorrectedColumns(file, chunk.firstId(), corrections)
+                            .readValues(Arrays.stream(liveRows)
+                                    .mapToLong(rows::getId)
+                                    .toArray()),
+                    RowGroups.createRange(0, liveRows.length));
+        }
     }
 }

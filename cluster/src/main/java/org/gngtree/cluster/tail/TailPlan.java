@@ -28,15 +28,14 @@ final class TailPlan {
     private final List<Chunk> chunks;
     private final List<String> workers;
     private final int groupCount;
-    
-/** Exceeds 1 if the workers cannot cache the tail. */
-private final double loadFactor;
 
+    /** Exceeds 1 if the workers cannot cache the tail. */
+    private final double loadFactor;
 
     private final List<Segment> segments;
 
     /** {@code columnSizer} returns the size of the corrected labels and attributes of a chunk. */
-TailPlan(Snapshot snapshot, long defaultSubtreeBytes, ToLongFunction<Chunk> columnSizer) {
+    TailPlan(Snapshot snapshot, long defaultSubtreeBytes, ToLongFunction<Chunk> columnSizer) {
         this.snapshot = snapshot;
         Catalog catalog = snapshot.catalog();
         datasetId = TailMethods.DatasetId.fromCatalog(catalog, snapshot.dataset());
@@ -52,10 +51,15 @@ TailPlan(Snapshot snapshot, long defaultSubtreeBytes, ToLongFunction<Chunk> colu
         long capacityBytes = Math.max(MIN_CAPACITY_BYTES, workers.size() / groupCount * subtreeBytes * 3 / 2);
         long rowBytes = TailRun.estimateRowBytes(datasetId.dimension());
         long[] columnBytes = chunks.stream().mapToLong(columnSizer).toArray();
-long memoryBytes = chunks.stream().mapToLong(Chunk::countLiveRows).sum() * rowBytes + Arrays.stream(columnBytes).sum();
-segments = createSegments(Math.clamp(subtreeBytes / 2 / rowBytes, 1, MAX_SEGMENT_ID_COUNT), columnBytes, subtreeBytes / 2);
-// One worker caches all of a chunk.
-loadFactor = Math.max((double) memoryBytes / capacityBytes, (double) Arrays.stream(columnBytes).max().orElse(0) / Math.max(MIN_CAPACITY_BYTES, subtreeBytes * 3 / 2));
+        long memoryBytes = chunks.stream().mapToLong(Chunk::countLiveRows).sum() * rowBytes
+                + Arrays.stream(columnBytes).sum();
+        segments = createSegments(
+                Math.clamp(subtreeBytes / 2 / rowBytes, 1, MAX_SEGMENT_ID_COUNT), columnBytes, subtreeBytes / 2);
+        // One worker caches all of a chunk.
+        loadFactor = Math.max(
+                (double) memoryBytes / capacityBytes,
+                (double) Arrays.stream(columnBytes).max().orElse(0)
+                        / Math.max(MIN_CAPACITY_BYTES, subtreeBytes * 3 / 2));
     }
 
     /** Returns whether {@code other} has the same rows and workers. The replicas of its chunks may differ. */
@@ -83,8 +87,7 @@ loadFactor = Math.max((double) memoryBytes / capacityBytes, (double) Arrays.stre
 
     /** Returns how many rows of the present size fit the memory of the workers, if the tail has more. */
     OptionalLong findExceededRowLimit() {
-        return loadFactor > 1 ? OptionalLong.of((long) (countRows() / loadFactor))
-                : OptionalLong.empty();
+        return loadFactor > 1 ? OptionalLong.of((long) (countRows() / loadFactor)) : OptionalLong.empty();
     }
 
     /** Returns the workers that {@code receiver} tries for {@code segment}: the owner in its own group, those in other groups, then their successors. */
@@ -113,19 +116,34 @@ loadFactor = Math.max((double) memoryBytes / capacityBytes, (double) Arrays.stre
     }
 
     /**
-     * A chunk belongs to the block of its first id, so the catalog yields the row count of each segment. 
+     * A chunk belongs to the block of its first id, so the catalog yields the row count of each segment.
      * A block whose {@code columnBytes} exceed {@code maxColumnBytes} has several segments, which take the next indexes and so the next workers.
-     */ private List<Segment> createSegments(int blockIdCount, long[] columnBytes, long maxColumnBytes) {
+     */
+    private List<Segment> createSegments(int blockIdCount, long[] columnBytes, long maxColumnBytes) {
         List<Segment> created = new ArrayList<>();
         List<IdRange> ranges = new ArrayList<>();
-        int rowCount = 0; long byteCount = 0; for (int index = 0; index < chunks.size(); index++) {
+        int rowCount = 0;
+        long byteCount = 0;
+        for (int index = 0; index < chunks.size(); index++) {
             Chunk chunk = chunks.get(index);
             boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().lastId() + 1 == chunk.firstId();
             ranges.add(new IdRange(isAdjacent ? ranges.removeLast().firstId() : chunk.firstId(), chunk.getLastId()));
-            rowCount += chunk.countLiveRows(); byteCount += columnBytes[index];
+            rowCount += chunk.countLiveRows();
+            byteCount += columnBytes[index];
             long block = chunk.firstId() / blockIdCount;
-            if (index + 1 == chunks.size() || chunks.get(index + 1).firstId() / blockIdCount != block || byteCount + columnBytes[index + 1] > maxColumnBytes) { created.add(new Segment(created.isEmpty() ? block : Math.max(block, created.getLast().index() + 1), List.copyOf(ranges), rowCount, List.of()));
-                ranges.clear(); rowCount = 0; byteCount = 0;
+            if (index + 1 == chunks.size()
+                    || chunks.get(index + 1).firstId() / blockIdCount != block
+                    || byteCount + columnBytes[index + 1] > maxColumnBytes) {
+                created.add(new Segment(
+                        created.isEmpty()
+                                ? block
+                                : Math.max(block, created.getLast().index() + 1),
+                        List.copyOf(ranges),
+                        rowCount,
+                        List.of()));
+                ranges.clear();
+                rowCount = 0;
+                byteCount = 0;
             }
         }
         return List.copyOf(created);

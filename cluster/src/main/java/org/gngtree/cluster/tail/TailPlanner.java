@@ -11,6 +11,8 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Snapshot;
+import org.gngtree.cluster.column.ColumnSizes;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
@@ -19,13 +21,15 @@ import org.gngtree.core.attributes.RowFilter;
 /** Opens the searches of unindexed rows on the receiving node, and turns a tail that exceeds the workers' memory into a build. Thread-safe. */
 public final class TailPlanner {
     private final NodeContext node;
-    private final WorkerLatencies latencies; private final ColumnSizes sizes;
+    private final WorkerLatencies latencies;
+    private final ColumnSizes sizes;
 
     /** The last plan of each dataset. */
     private final Map<String, TailPlan> plans = new ConcurrentHashMap<>();
 
     /** {@code latencies} are those of the searches of shards on the same workers. */
-    public TailPlanner(NodeContext node, WorkerLatencies latencies, EditCache edits) { this.sizes = new ColumnSizes(node, edits);
+    public TailPlanner(NodeContext node, WorkerLatencies latencies, EditCache edits) {
+        this.sizes = new ColumnSizes(node, edits);
         this.node = node;
         this.latencies = latencies;
     }
@@ -37,7 +41,10 @@ public final class TailPlanner {
         }
         TailPlan plan = plans.get(snapshot.dataset().name());
         if (plan == null || !plan.appliesTo(snapshot)) {
-            plan = new TailPlan(snapshot, node.settings().maxSubtreeBytes(), chunk -> sizes.estimateColumnBytes(snapshot.catalog(), chunk));
+            plan = deadline.runWithDeadline(() -> new TailPlan(
+                    snapshot,
+                    node.settings().maxSubtreeBytes(),
+                    chunk -> sizes.estimateColumnBytes(snapshot.catalog(), chunk)));
             plans.keySet().retainAll(node.getCatalog().datasets().keySet());
             plans.put(snapshot.dataset().name(), plan);
         }

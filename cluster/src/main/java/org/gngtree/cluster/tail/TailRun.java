@@ -111,9 +111,12 @@ final class TailRun {
         return (long) rows.getValues().length * Float.BYTES
                 + (long) rows.getRowCount() * 2 * (Long.BYTES + Integer.BYTES)
                 + index.getMemoryBytes()
-                + countColumnBytes(); }
+                + countColumnBytes();
+    }
 
-long countColumnBytes() { return columns.values().stream().mapToLong(AttributeColumn::countBytes).sum(); }
+    long countColumnBytes() {
+        return columns.values().stream().mapToLong(AttributeColumn::countBytes).sum();
+    }
 
     /**
      * Returns the positions of the rows within {@code ranges} that remain at {@code revision}.

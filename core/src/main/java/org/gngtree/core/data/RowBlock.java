@@ -137,6 +137,15 @@ public final class RowBlock {
         copyPayloads(source, sourceRow, targetRow, count);
     }
 
+    /** Returns the size of the payloads of {@code count} rows from {@code firstRow} on. */
+    public long countPayloadBytes(int firstRow, int count) {
+        long byteCount = 0;
+        for (int row = firstRow; payloads != null && row < firstRow + count; row++) {
+            byteCount += payloads.getSize(row);
+        }
+        return byteCount;
+    }
+
     /** Like {@link #copyRows}, for the payloads alone. */
     public void copyPayloads(RowBlock source, int sourceRow, int targetRow, int count) {
         if (payloads != null || source.payloads != null) {

@@ -120,6 +120,18 @@ public final class ShardAttributes implements FilterTable {
         return checksum;
     }
 
+    /** Returns the decoded size of {@code rowCount} rows from {@code firstRow} on, rounded up to whole segments. It copies no value. */
+    public PayloadSize measureRows(int firstRow, int rowCount) throws IOException {
+        PayloadSize size = PayloadSize.EMPTY;
+        for (int index = findSubtreeIndex(firstRow); index <= findSubtreeIndex(firstRow + rowCount - 1); index++) {
+            int start = firstRow - shard.getSubtrees().get(index).getRoot().firstRow();
+            size = size.addRows(openColumns(index).values().stream()
+                    .map(column -> column.measureRows(start, start + rowCount))
+                    .reduce(PayloadSize.EMPTY, PayloadSize::addValues));
+        }
+        return size;
+    }
+
     /** Returns the {@link AttributeChecksum} of the values that the frames of a subtree hold. */
     public long computeChecksum(int subtreeIndex) throws IOException {
         IndexSubtree subtree = shard.getSubtrees().get(subtreeIndex);

@@ -168,6 +168,38 @@ final class SubtreeColumn {
                 gatherText(dictionary == null ? frame : dictionary.text(), starts, offsets));
     }
 
+    /** Returns the decoded size of the segments that overlap the subtree's rows from {@code firstRow} below {@code endRow}. */
+    PayloadSize measureRows(int firstRow, int endRow) {
+        PayloadSize size = PayloadSize.EMPTY;
+        for (int segment = 0; segment < segmentEnds.length; segment++) {
+            if (getFirstRow(segment) < endRow && segmentEnds[segment] > firstRow) {
+                long byteCount = countDecodedBytes(segment);
+                size = size.addRows(new PayloadSize(byteCount, Math.ceilDiv(byteCount, countRows(segment))));
+            }
+        }
+        return size;
+    }
+
+    private long countDecodedBytes(int segment) {
+        int rowCount = countRows(segment);
+        if (frames.type() != AttributeType.STRING) {
+            return (long) rowCount * Long.BYTES;
+        }
+        byte[] frame = frames.segments().get(segment);
+        long byteCount = (long) rowCount * Integer.BYTES;
+        if (dictionary == null) {
+            return byteCount + frame.length;
+        }
+        PackedNumbers entries = new PackedNumbers(frame);
+        for (int row = 0; row < rowCount; row++) {
+            int entry = (int) entries.getNumber(row);
+            byteCount += entries.isNull(row)
+                    ? 0
+                    : dictionary.offsets()[entry + 1] - dictionary.offsets()[entry];
+        }
+        return byteCount;
+    }
+
     /** Concatenates the strings at {@code starts}, with one copy for each run of adjacent ones. */
     private static byte[] gatherText(byte[] source, int[] starts, int[] offsets) {
         byte[] text = new byte[offsets[starts.length]];

@@ -27,6 +27,10 @@ public final class ShardRows {
     /** The rows that each subtree has received, including those beyond its range. */
     private final int[] rowCounts;
 
+    private LongPredicate payloadReserver = _ -> true;
+    private long payloadBytes;
+    private boolean hasAllPayloads = true;
+
     /** Null until {@link #startDroppingDuplicates}. */
     private @Nullable IdSet collectedIds;
 
@@ -43,6 +47,24 @@ public final class ShardRows {
             firstRows[index] = block.reserveRows(getCapacity(index));
         }
         Arrays.sort(sortedKeys);
+    }
+
+    /**
+     * Calls {@code reserver} with the size of all payloads before they grow to it. Once it has refused, rows are only counted, and
+     * {@link #hasAllPayloads} is false.
+     */
+    public ShardRows reservePayloadsWith(LongPredicate reserver) {
+        payloadReserver = reserver;
+        return this;
+    }
+
+    public boolean hasAllPayloads() {
+        return hasAllPayloads;
+    }
+
+    /** Returns the size of the payloads that have arrived, including refused ones. */
+    public long getPayloadBytes() {
+        return payloadBytes;
     }
 
     public static int countRows(List<NodeSpec> specs) {
@@ -99,7 +121,7 @@ public final class ShardRows {
 
     /** Builds the subtree {@code specs.get(index)} in its range of the block, and throws unless exactly its row count has arrived. */
     public Subtree buildSubtree(TreeParameters parameters, int index) {
-        if (rowCounts[index] != getCapacity(index)) {
+        if (rowCounts[index] != getCapacity(index) || !hasAllPayloads) {
             throw new IllegalStateException(
                     "the shuffle delivered " + rowCounts[index] + " rows for " + specs.get(index));
         }
@@ -109,7 +131,15 @@ public final class ShardRows {
     private void appendRows(RowBlock rows, int firstRow, int rowCount, int index) {
         int copiedCount = Math.min(rowCount, getCapacity(index) - rowCounts[index]);
         if (copiedCount > 0) {
-            block.copyRows(rows, firstRow, firstRows[index] + rowCounts[index], copiedCount);
+            int targetRow = firstRows[index] + rowCounts[index];
+            payloadBytes += rows.countPayloadBytes(firstRow, copiedCount);
+            hasAllPayloads = hasAllPayloads && payloadReserver.test(payloadBytes);
+            if (hasAllPayloads) {
+                block.copyRows(rows, firstRow, targetRow, copiedCount);
+            } else {
+                // Duplicates are recognized by these ids.
+                System.arraycopy(rows.getIds(), firstRow, block.getIds(), targetRow, copiedCount);
+            }
         }
         rowCounts[index] += rowCount;
     }

@@ -19,7 +19,6 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.PatchTransfer;
-import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.ShardRows;
@@ -98,7 +97,10 @@ public final class ShardBuilder {
         try (ShardStorer storer = new ShardStorer(storerServices, workspace.getInput(), request)) {
             ShardResult result = results.getValue(
                     request.shardIndex(),
-                    () -> storer.storeShard(pool, block -> buildSubtrees(workspace, request, block)));
+                    () -> storer.storeShard(
+                            pool,
+                            rows -> pullRows(workspace, request, rows),
+                            rows -> buildSubtrees(workspace, request, rows)));
             return request.expectedBlob() == null
                     ? new ShardResult(storer.replicateIndex(result.blob()), result.summary())
                     : result;
@@ -109,8 +111,7 @@ public final class ShardBuilder {
         return recorder.recordSpan(request.getOwnerId(), step + " shard " + request.shardIndex(), work);
     }
 
-    private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request, RowBlock block) {
-        ShardRows rows = new ShardRows(request.treeNodeIds(), request.specs(), block);
+    private void pullRows(Workspace workspace, ShardRequest request, ShardRows rows) {
         recordStep(request, "Pull", () -> {
             shuffle.announcePulls(workspace, request.hints().queuedShards());
             shuffle.pullSubtrees(
@@ -122,7 +123,9 @@ public final class ShardBuilder {
                     rows);
             return true;
         });
+    }
 
+    private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request, ShardRows rows) {
         List<Integer> indexes =
                 IntStream.range(0, request.specs().size()).boxed().toList();
         return recordStep(

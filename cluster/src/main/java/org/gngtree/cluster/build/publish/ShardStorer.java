@@ -3,8 +3,10 @@ package org.gngtree.cluster.build.publish;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.gngtree.cluster.build.workspace.BuildColumns;
 import org.gngtree.cluster.build.workspace.BuildInput;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.RowBlockPool;
@@ -28,6 +30,7 @@ import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.KeptCodebooks;
 import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.shuffle.ShardRows;
 import org.gngtree.core.tree.Subtree;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,11 @@ final class ShardStorer implements AutoCloseable {
     private final BuildInput input;
     private final String indexName;
     private final long rowCount;
-    private final long expectedIndexBytes;
+
+    /** The size that is reserved for the payloads. It starts at the mean, and grows as they arrive. */
+    private long payloadBytes;
+
+    private long expectedIndexBytes;
 
     private MemoryBudget.@Nullable Reservation imageReservation;
     private KeptCodebooks keptCodebooks = new KeptCodebooks(List.of());
@@ -60,24 +67,18 @@ final class ShardStorer implements AutoCloseable {
         store = services.store;
         indexName = request.job().key().getIndexName(request.shardIndex());
         rowCount = request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
-        expectedIndexBytes = BuildSizing.estimateIndexBytes(input.parameters(), rowCount, input.dimension())
-                + input.columns().estimateEncodedBytes(rowCount);
+        payloadBytes = input.columns().estimateEncodedBytes(rowCount);
+        expectedIndexBytes = estimateIndexBytes();
     }
 
-    /** Calls {@code subtreeBuilder} with an empty block of {@code pool} once there is memory for the rows, and returns when the local files are durable. */
-    ShardResult storeShard(RowBlockPool pool, Function<RowBlock, List<Subtree>> subtreeBuilder) {
-        long taskBytes = BuildSizing.estimateSubtreeBytes(input.parameters(), rowCount, input.dimension())
-                + input.columns().estimateMemoryBytes(rowCount);
+    /** Has {@code puller} fill a block of {@code pool} once there is memory for the rows, and returns when the local files are durable. */
+    ShardResult storeShard(
+            RowBlockPool pool, Consumer<ShardRows> puller, Function<ShardRows, List<Subtree>> subtreeBuilder) {
         ParentShard parent = request.parent();
         if (parent != null) {
             keptCodebooks = services.codebooks.loadEntry(parent.codebooks());
         }
-        ShardSummary summary;
-        try (var _ = node.memory().reserveBytes(MemoryPool.BUILD_TASKS, taskBytes)) {
-            RowBlock block = pool.acquireBlock(Math.toIntExact(rowCount));
-            summary = writeFiles(() -> subtreeBuilder.apply(block));
-            pool.releaseBlock(block);
-        }
+        ShardSummary summary = writeShard(pool, puller, subtreeBuilder);
         TemporaryFile file = Objects.requireNonNull(indexFile);
         Blob expectedBlob = request.expectedBlob();
         if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
@@ -112,10 +113,52 @@ final class ShardStorer implements AutoCloseable {
         }
     }
 
-    private ShardSummary writeFiles(Supplier<List<Subtree>> subtreeSupplier) {
-        TemporaryFile file = store.createTemporaryFile(expectedIndexBytes);
-        indexFile = file;
-        List<Subtree> subtrees = subtreeSupplier.get();
+    /** Waiting for more memory while holding some could deadlock, so a task whose payloads outgrow the pool starts again with their real size. */
+    private ShardSummary writeShard(
+            RowBlockPool pool, Consumer<ShardRows> puller, Function<ShardRows, List<Subtree>> subtreeBuilder) {
+        while (true) {
+            node.memory()
+                    .checkAffordable(
+                            BuildColumns.estimateMemoryBytes(rowCount, payloadBytes),
+                            "building shard " + request.shardIndex());
+            try (MemoryBudget.Reservation reservation =
+                    node.memory().reserveBytes(MemoryPool.BUILD_TASKS, estimateTaskBytes(payloadBytes))) {
+                TemporaryFile file = indexFile == null ? store.createTemporaryFile(expectedIndexBytes) : indexFile;
+                indexFile = file;
+                RowBlock block = pool.acquireBlock(Math.toIntExact(rowCount));
+                ShardRows rows = new ShardRows(request.treeNodeIds(), request.specs(), block)
+                        .reservePayloadsWith(
+                                byteCount -> byteCount <= payloadBytes || tryGrowPayloads(reservation, byteCount));
+                puller.accept(rows);
+                if (rows.hasAllPayloads()) {
+                    expectedIndexBytes = estimateIndexBytes();
+                    ShardSummary summary = writeFiles(file, subtreeBuilder.apply(rows));
+                    pool.releaseBlock(block);
+                    return summary;
+                }
+                payloadBytes = rows.getPayloadBytes();
+            }
+        }
+    }
+
+    private boolean tryGrowPayloads(MemoryBudget.Reservation reservation, long minBytes) {
+        long byteCount = minBytes + minBytes / 8;
+        boolean fits = node.memory().isAffordable(BuildColumns.estimateMemoryBytes(rowCount, byteCount))
+                && reservation.tryResize(estimateTaskBytes(byteCount));
+        payloadBytes = fits ? byteCount : payloadBytes;
+        return fits;
+    }
+
+    private long estimateTaskBytes(long payloadByteCount) {
+        return BuildSizing.estimateSubtreeBytes(input.parameters(), rowCount, input.dimension())
+                + BuildColumns.estimateMemoryBytes(rowCount, payloadByteCount);
+    }
+
+    private long estimateIndexBytes() {
+        return BuildSizing.estimateIndexBytes(input.parameters(), rowCount, input.dimension()) + payloadBytes;
+    }
+
+    private ShardSummary writeFiles(TemporaryFile file, List<Subtree> subtrees) {
         long cacheableBytes = 0;
         if (request.expectedBlob() == null) {
             imageReservation = node.memory().reserveBytes(MemoryPool.INDEX_IMAGES, expectedIndexBytes);

@@ -58,9 +58,17 @@ final class RunWriter implements AutoCloseable {
     /** Reads each of {@code partitions} once, as soon as there is memory for their rows. */
     StoredRun writeRun(BuildJob job, List<Integer> partitions) {
         int rowCount = Math.toIntExact(workspace.getSources(job).countMaxRows(partitions));
+        long payloadBytes = BuildColumns.estimateMemoryBytes(
+                rowCount,
+                partitions.stream()
+                        .mapToLong(index -> workspace
+                                .openPartition(job, index)
+                                .measurePayloads()
+                                .totalBytes())
+                        .sum());
+        node.memory().checkAffordable(payloadBytes, "sorting " + rowCount + " rows");
         long sortBytes =
-                BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension())
-                        + workspace.getInput().columns().estimateMemoryBytes(rowCount);
+                BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension()) + payloadBytes;
         try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, sortBytes)) {
             RowBlock buffer = blockPool.acquireBlock(rowCount);
             StoredRun run = sortPartitions(job, partitions, buffer);
@@ -94,8 +102,8 @@ final class RunWriter implements AutoCloseable {
         long readNanos = node.scheduler().getNanoTime() - startNanoTime;
 
         SortedRun rows = node.scheduler()
-                .runWork(Scheduler.WorkClass.BACKGROUND, () -> sorter.sortRows(getMaxSegmentRowCount()));
-        long byteCount = estimateBytes(buffer.getRowCount())
+                .runWork(Scheduler.WorkClass.BACKGROUND, () -> sorter.sortRows(computeMaxSegmentRowCount(buffer)));
+        long byteCount = estimateBytes(buffer)
                 + statistics.stream().mapToLong(bytes -> bytes.length).sum();
         boolean isClustered = partitions.stream().anyMatch(workspace.getSources(job)::isClustered);
         SegmentFile.Index segments = storeSegments(
@@ -107,8 +115,11 @@ final class RunWriter implements AutoCloseable {
         return new StoredRun(node.scheduler().getRandomLong(), members, rows.getIndex(), segments, readNanos);
     }
 
-    int getMaxSegmentRowCount() {
-        return Math.clamp(node.settings().transferBytes() / estimateBytes(1), 1, MAX_SEGMENT_ROW_COUNT);
+    int computeMaxSegmentRowCount(RowBlock rows) {
+        return Math.clamp(
+                (long) node.settings().transferBytes() * rows.getRowCount() / Math.max(1, estimateBytes(rows)),
+                1,
+                MAX_SEGMENT_ROW_COUNT);
     }
 
     /** Takes over {@code file}, and deletes the files of {@code replacedRuns}. */
@@ -165,8 +176,9 @@ final class RunWriter implements AutoCloseable {
         Tasks.tryAction("Deleting a scratch file", file::close);
     }
 
-    private long estimateBytes(long rowCount) {
-        return workspace.getInput().estimateShuffleBytes(rowCount);
+    private static long estimateBytes(RowBlock rows) {
+        return BuildSizing.estimateEncodedBytes(rows.getRowCount(), rows.getDimension())
+                + rows.countPayloadBytes(0, rows.getRowCount());
     }
 
     @Override

@@ -140,7 +140,7 @@ final class StoredRunMerger {
                 for (List<SegmentFile.Location> locations : locationsByRun) {
                     merger.addSegments(readSegments(locations));
                 }
-                return merger.sortRows(writer.getMaxSegmentRowCount());
+                return merger.sortRows(writer.computeMaxSegmentRowCount(buffer));
             }));
             blockPool.releaseBlock(buffer);
         }

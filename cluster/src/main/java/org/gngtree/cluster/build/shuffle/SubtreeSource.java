@@ -36,6 +36,9 @@ final class SubtreeSource {
     /** The small replies of one call have at most the bytes of this many of the largest. */
     private static final int MAX_SMALL_REPLY_COUNT = 16;
 
+    /** Bounds the payloads that a local pull decodes at once. */
+    private static final int MAX_PIECE_TRANSFER_COUNT = 4;
+
     private final NodeContext node;
     private final RunStores stores;
 
@@ -161,7 +164,8 @@ final class SubtreeSource {
             if (firstIndex == 0) {
                 started.addAll(run.members().keySet());
             }
-            List<Piece> pieces = listPieces(workspace, store.getOrder(), run, request.treeNodeIds(), maxBytes);
+            List<Piece> pieces =
+                    listPieces(workspace, request.job(), store.getOrder(), run, request.treeNodeIds(), maxBytes);
             for (int index = firstIndex; index < pieces.size(); index++) {
                 if (byteCount >= maxBytes) {
                     return new Page(
@@ -179,7 +183,7 @@ final class SubtreeSource {
 
     /** The list does not depend on the requested partitions, so that a cursor stays valid when other workers have delivered some. */
     private List<Piece> listPieces(
-            Workspace workspace, NodeOrder order, StoredRun run, int[] treeNodeIds, int maxBytes) {
+            Workspace workspace, BuildJob job, NodeOrder order, StoredRun run, int[] treeNodeIds, int maxBytes) {
         List<Piece> pieces = new ArrayList<>();
         int[] ranks = order.listRanks(treeNodeIds, treeNodeIds.length);
         Arrays.sort(ranks);
@@ -191,10 +195,19 @@ final class SubtreeSource {
             }
             pieces.add(new Segments(run, locations.subList(start, end), byteCount));
         }
-        int rowBytes = (int) workspace.getInput().estimateShuffleBytes(1);
-        int maxRowCount = Math.ceilDiv(maxBytes, rowBytes);
+
         run.members().forEach((partitionIndex, member) -> {
             if (member.inPlaceRows() != null) {
+                long payloadRowBytes = estimatePayloadRowBytes(workspace, job, partitionIndex);
+                int rowBytes = (int) (BuildSizing.estimateEncodedBytes(
+                                1, workspace.getInput().dimension())
+                        + payloadRowBytes);
+                int maxRowCount = (int) Math.min(
+                        Math.ceilDiv(maxBytes, rowBytes),
+                        Math.ceilDiv(
+                                (long) MAX_PIECE_TRANSFER_COUNT
+                                        * node.settings().transferBytes(),
+                                Math.max(1, payloadRowBytes)));
                 InPlaceRows.Selection rows = member.inPlaceRows().selectRows(treeNodeIds);
                 for (int start = 0; start < rows.rowIndexes().length; start += maxRowCount) {
                     int end = Math.min(rows.rowIndexes().length, start + maxRowCount);
@@ -203,6 +216,14 @@ final class SubtreeSource {
             }
         });
         return pieces;
+    }
+
+    /** The rows of one shard can be the largest of the partition. That matters only if all its payloads exceed a transfer. */
+    private long estimatePayloadRowBytes(Workspace workspace, BuildJob job, int partitionIndex) {
+        PayloadSize size = workspace.openPartition(job, partitionIndex).measurePayloads();
+        return size.totalBytes() > node.settings().transferBytes()
+                ? size.maxRowBytes()
+                : size.totalBytes() / workspace.getSources(job).getMaxRowCount(partitionIndex);
     }
 
     /** Appends {@code pieces} to {@code destination}, and returns it. */

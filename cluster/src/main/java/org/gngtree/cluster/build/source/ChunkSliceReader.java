@@ -43,6 +43,23 @@ record ChunkSliceReader(
         return checksums.stream().reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
     }
 
+    /** Any node can call this. A file that a compaction has replaced during a repair counts as empty. */
+    @Override
+    public PayloadSize measurePayloads() {
+        Chunk chunk = slice.chunk();
+        if (input.columns().isEmpty() || !chunk.hasValues()) {
+            return PayloadSize.EMPTY;
+        }
+        Blob file = chunk.labelBlobName() == null
+                ? null
+                : files.node().getCatalog().blobs().get(chunk.labelBlobName());
+        long rowBytes = Math.ceilDiv(
+                (file == null ? 0 : file.size())
+                        + new ColumnSizes(files.node(), files.edits()).estimateCorrectedBytes(chunk),
+                chunk.rowCount());
+        return new PayloadSize(rowBytes * slice.rowCount(), rowBytes);
+    }
+
     private Consumer<RowBlock> selectLostRows(
             LostRowSelector lostRows, Consumer<InputChecksum> checksumSink, Consumer<RowBlock> consumer) {
         RowBlock selected = new RowBlock(input.dimension(), 0);

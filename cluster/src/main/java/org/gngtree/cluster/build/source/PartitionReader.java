@@ -18,6 +18,9 @@ public interface PartitionReader {
      */
     InputChecksum streamRows(int preferredRowCount, Consumer<RowBlock> visitor);
 
+    /** Returns the size of the corrected payloads of all rows, without allocating them. */
+    PayloadSize measurePayloads();
+
     /** Gives the last rows of {@code block}, which have the ascending {@code rowIndexes}, the payloads that {@link #streamRows} has omitted. */
     default void attachPayloads(int[] rowIndexes, RowBlock block) {}
 

@@ -38,6 +38,8 @@ final class RowFileReader implements PartitionReader {
     /** Null until the ids of the slice have been read. */
     private volatile @Nullable DeadRows deadRows;
 
+    private volatile @Nullable PayloadSize payloadSize;
+
     /** Its source is closed. It saves each later read those of the header and the trailer. */
     private volatile @Nullable RowFile openedFile;
 
@@ -88,6 +90,27 @@ final class RowFileReader implements PartitionReader {
         if (rowIndexes.length > 0) {
             reportFailure(() -> streamWithPayloads(loadIds(locateRows(rowIndexes)), visitor));
         }
+    }
+
+    @Override
+    public PayloadSize measurePayloads() {
+        if (payloadSize == null) {
+            reportFailure(() -> payloadSize = hasPayloads() ? computePayloadSize() : PayloadSize.EMPTY);
+        }
+        return Objects.requireNonNull(payloadSize);
+    }
+
+    private PayloadSize computePayloadSize() {
+        ShardAttributes attributes = loadAttributes();
+        Corrections corrections = files.edits().loadCorrections(version.laterEdits());
+        long[] ids = corrections.isEmpty() ? new long[0] : selectLiveRows().ids;
+        return files.node()
+                .scheduler()
+                .runWork(
+                        WORK_CLASS,
+                        () -> attributes
+                                .measureRows(slice.firstRow(), slice.rowCount())
+                                .addValues(corrections.measureValues(ids)));
     }
 
     /** No other worker can read this partition, so the cause does not matter. */
@@ -224,18 +247,22 @@ final class RowFileReader implements PartitionReader {
         }
     }
 
-    /** Returns the checksum of the attributes. The lease ends before the frames are decoded, because queries may wait for it while background work waits for them. */
+    /** Returns the checksum of the attributes. */
     private long loadPayloads(int[] rows, RowBlock destination) {
-        ShardAttributes attributes;
-        try (ShardCache.Lease lease =
-                Tasks.joinUnwrapped(files.shards().acquireShard(version.key().getIndexName(slice.shardIndex())))) {
-            attributes = new ShardAttributes(lease.getShard(), lease::loadColumn).loadColumns(input.columns());
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
+        ShardAttributes attributes = loadAttributes();
         return files.node()
                 .scheduler()
                 .runWork(WORK_CLASS, () -> attributes.attachPayloads(rows, input.columns(), destination));
+    }
+
+    /** The lease ends before the frames are decoded, because queries may wait for it while background work waits for them. */
+    private ShardAttributes loadAttributes() {
+        try (ShardCache.Lease lease =
+                Tasks.joinUnwrapped(files.shards().acquireShard(version.key().getIndexName(slice.shardIndex())))) {
+            return new ShardAttributes(lease.getShard(), lease::loadColumn).loadColumns(input.columns());
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     private void streamValues(Selection selection, int preferredRowCount, Consumer<RowBlock> visitor) {

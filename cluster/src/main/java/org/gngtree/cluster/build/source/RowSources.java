@@ -87,6 +87,18 @@ public final class RowSources {
                                 manifest.getUpperTree(), manifest.getPlan(), plan.getLoss(lossGeneration))));
     }
 
+    /** Returns whether a row has a label or an attribute. */
+    public boolean hasPayloads() {
+        return !input.columns().isEmpty();
+    }
+
+    /** Returns the size of the corrected payloads of a slice of a chunk, on any node. */
+    public long estimateChunkPayloadBytes(int sliceIndex) {
+        return new ChunkSliceReader(files, input, input.partitions().get(sliceIndex), null)
+                .measurePayloads()
+                .totalBytes();
+    }
+
     /** Returns the latest generation in {@code catalog}, in which the build must have sources. */
     public int findGeneration(Catalog catalog) {
         return requireSources(catalog).findGeneration();

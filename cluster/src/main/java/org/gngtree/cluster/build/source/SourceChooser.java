@@ -68,6 +68,7 @@ public final class SourceChooser {
         // The column files are in id order, so each row file would need a part of every one of them.
         if (liveRowCount == 0
                 || mayLackCorrections(catalog, source)
+                || (hasPayloads && hasOversizedShards(catalog, build, source, chunks))
                 || SourcePlan.isMostlyLost(rowCount - liveRowCount, rowCount)
                 || (hasPayloads && !source.resolveIndexFormat().hasColumns())) {
             return Optional.empty();
@@ -85,6 +86,16 @@ public final class SourceChooser {
                         lostShards.stream().mapToLong(plan::getRowCount).sum(), rowCount)
                 ? Optional.empty()
                 : Optional.of(new BuildSources(key, manifest, holders, List.of(lostShards)));
+    }
+
+    /** A sort takes at least a slice of a shard. Since {@code source}, the payloads of {@code chunks} may have grown so much that it no longer fits. */
+    private boolean hasOversizedShards(Catalog catalog, Build build, Build source, List<Chunk> chunks) {
+        ColumnSizes sizes = new ColumnSizes(node, files.edits());
+        return source.subtreeRowLimit() > build.subtreeRowLimit() * 3 / 2
+                && chunks.stream()
+                                .mapToLong(chunk -> sizes.estimateColumnBytes(catalog, chunk))
+                                .sum()
+                        > BuildSizing.computeMaxTaskBytes(node);
     }
 
     /** Release 0.5.0 could omit corrected values from an index, and copy that omission. It can take part in any build below level 2. */

@@ -11,7 +11,7 @@ import org.gngtree.core.attributes.ColumnSelector;
  * The labels and attributes that a build carries as payloads.
  *
  * @param columns the dataset's. Nodes can differ in columns at the end, which were added later and are null in all input rows.
- * @param bytesPerRow the mean size in the column files, which is about that of decoded values and exceeds that of payloads and frames
+ * @param bytesPerRow the mean size in the column files, which is about that of decoded values. It omits corrections, and bounds no part of the rows
  */
 public record BuildColumns(List<ColumnSelector> columns, int bytesPerRow) {
     /** For an index format without columns. */
@@ -21,9 +21,7 @@ public record BuildColumns(List<ColumnSelector> columns, int bytesPerRow) {
     public static BuildColumns fromCatalog(Catalog catalog, Build build) {
         long byteCount = 0;
         for (Chunk chunk : catalog.getInput(build.id())) {
-            byteCount += chunk.labelBlobName() == null
-                    ? 0
-                    : catalog.requireBlob(chunk.labelBlobName()).size();
+            byteCount += ColumnSizes.getStoredBytes(catalog, chunk);
         }
         return new BuildColumns(
                 DatasetColumns.listColumns(
@@ -33,13 +31,18 @@ public record BuildColumns(List<ColumnSelector> columns, int bytesPerRow) {
                 (int) Math.ceilDiv(byteCount, Math.max(1, build.specification().rowCount())));
     }
 
-    /** Returns an upper estimate of the payloads or the frames of {@code rowCount} rows. */
+    /** Returns the payloads or the frames of {@code rowCount} rows of the mean size. */
     public long estimateEncodedBytes(long rowCount) {
         return rowCount * bytesPerRow;
     }
 
-    /** Returns the memory of the payloads of {@code rowCount} rows with their handles, and of their values while they are encoded. */
+    /** Returns the memory of {@code rowCount} rows of the mean size; see {@link #estimateMemoryBytes(long, long)}. */
     public long estimateMemoryBytes(long rowCount) {
-        return bytesPerRow == 0 ? 0 : rowCount * (2L * Long.BYTES + 3L * bytesPerRow);
+        return estimateMemoryBytes(rowCount, estimateEncodedBytes(rowCount));
+    }
+
+    /** Returns the memory of {@code payloadBytes} in {@code rowCount} rows with their handles, and of their values while they are encoded. */
+    public static long estimateMemoryBytes(long rowCount, long payloadBytes) {
+        return payloadBytes == 0 ? 0 : rowCount * 2L * Long.BYTES + 3 * payloadBytes;
     }
 }

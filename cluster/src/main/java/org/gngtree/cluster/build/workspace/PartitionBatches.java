@@ -2,7 +2,6 @@ package org.gngtree.cluster.build.workspace;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.gngtree.cluster.membership.NodeContext;
 
 /** Groups partitions into the batches that one task reads. */
@@ -22,17 +21,33 @@ final class PartitionBatches {
                 maxRowCount);
     }
 
-    /** Cuts {@code partitions} into batches of at most {@code maxRowCount} rows, or of one partition. */
-    static List<List<Integer>> cutBatches(List<Integer> partitions, IntUnaryOperator rowCounts, long maxRowCount) {
+    /**
+     * Cuts {@code partitions} into batches of at most {@code maxRowCount} rows and half a task of payloads, or of one partition. Only the holder of a
+     * row file can measure its payloads, but the subtree row limit bounds those of any rows.
+     */
+    static List<List<Integer>> cutBatches(
+            Workspace workspace, BuildJob job, List<Integer> partitions, long maxRowCount, long maxTaskBytes) {
+        SourcePlan sources = workspace.getSources(job);
+        double clusteredRowBytes = workspace.getRowSources().hasPayloads()
+                ? maxTaskBytes / 2.0 / workspace.getInput().subtreeRowLimit()
+                : 0;
         List<List<Integer>> batches = new ArrayList<>();
         long rowCount = 0;
+        long byteCount = 0;
         for (int index : partitions) {
-            if (batches.isEmpty() || rowCount + rowCounts.applyAsInt(index) > maxRowCount) {
+            long addedBytes = sources.isClustered(index)
+                    ? (long) (clusteredRowBytes * sources.getMaxRowCount(index))
+                    : workspace.getRowSources().estimateChunkPayloadBytes(sources.getChunkSliceIndex(index));
+            if (batches.isEmpty()
+                    || rowCount + sources.getMaxRowCount(index) > maxRowCount
+                    || byteCount + addedBytes > maxTaskBytes / 2) {
                 batches.add(new ArrayList<>());
                 rowCount = 0;
+                byteCount = 0;
             }
             batches.getLast().add(index);
-            rowCount += rowCounts.applyAsInt(index);
+            rowCount += sources.getMaxRowCount(index);
+            byteCount += addedBytes;
         }
         return batches;
     }

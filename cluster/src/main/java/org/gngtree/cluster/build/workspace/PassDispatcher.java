@@ -91,9 +91,10 @@ final class PassDispatcher {
                 workspace.getInput(),
                 sources.countMaxRows(sources.listPartitionIndexes()),
                 listReadingWorkers().size());
+        long maxTaskBytes = BuildSizing.computeMaxTaskBytes(node);
         List<Batch> batches = new ArrayList<>();
         groups.forEach(
-                (holders, partitions) -> PartitionBatches.cutBatches(partitions, sources::getMaxRowCount, rowCount)
+                (holders, partitions) -> PartitionBatches.cutBatches(workspace, job, partitions, rowCount, maxTaskBytes)
                         .forEach(batch -> batches.add(new Batch(holders, batch))));
         return batches;
     }

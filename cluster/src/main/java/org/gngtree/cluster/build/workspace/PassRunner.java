@@ -64,8 +64,8 @@ final class PassRunner<A, R> {
         SourcePlan sources = workspace.getSources(job);
         long rowCount =
                 PartitionBatches.chooseRowCount(node, workspace.getInput(), sources.countMaxRows(partitions), 1);
-        for (List<Integer> batch :
-                PartitionBatches.cutBatches(List.copyOf(missing), sources::getMaxRowCount, rowCount)) {
+        for (List<Integer> batch : PartitionBatches.cutBatches(
+                workspace, job, List.copyOf(missing), rowCount, BuildSizing.computeMaxTaskBytes(node))) {
             results.add(() -> computeBatch(workspace, new BatchRequest(job, arguments, batch), ""));
         }
         ReduceTotal<R> total = new ReduceTotal<>(task);

@@ -100,7 +100,7 @@ public final class QueryService {
         this.columns = new ColumnLookup(node, WorkerLatencies.BASE_HEDGE, edits);
         this.routes = new SearchRoutes(node, inputRows);
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
-        this.tailPlanner = new TailPlanner(node, routes.getWorkerLatencies());
+        this.tailPlanner = new TailPlanner(node, routes.getWorkerLatencies(), edits);
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
         IntSupplier nodeCounter = () -> node.getCatalog().members().size();
