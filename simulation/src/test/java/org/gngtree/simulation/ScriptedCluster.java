@@ -10,6 +10,7 @@ import org.gngtree.api.BuildStatus;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.simulation.check.BuildHistory;
 import org.gngtree.simulation.check.DatasetHistory;
 import org.gngtree.simulation.check.FileMonitor;
@@ -79,6 +80,24 @@ final class ScriptedCluster {
                 .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60));
         return new ClusterShape(
                 3, workerCount, zoneCount, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+    }
+
+    /** Returns the default shape with other size limits. The heap is that which production would have for {@code maxSubtreeBytes}. */
+    static ClusterShape createShape(int workerCount, int zoneCount, int maxChunkBytes, long maxSubtreeBytes) {
+        ClusterShape shape = createShape(workerCount, zoneCount);
+        ClusterSettings defaults = shape.settings();
+        ClusterSettings settings = new ClusterSettings(
+                defaults.coordinatorAddresses(),
+                workerCount,
+                (long) (maxSubtreeBytes / MemoryPool.SUBTREE_FRACTION),
+                maxChunkBytes,
+                maxSubtreeBytes,
+                defaults.transferBytes(),
+                defaults.reduceFanOut(),
+                defaults.repairDelay(),
+                defaults.scrubInterval());
+        return new ClusterShape(
+                shape.coordinatorCount(), workerCount, zoneCount, shape.latencyNanos(), shape.hardware(), settings);
     }
 
     /** Lifts the revocation of a removed node, and starts it. */

@@ -1,5 +1,14 @@
 package org.gngtree.cluster.column;
 
+import java.util.List;
+import java.util.Optional;
+import org.gngtree.api.ImportSession;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.membership.NodeContext;
+
 /**
  * The size of a chunk's labels and attributes once its corrections are expanded. An import bounds that size, but a correction can give a value
  * to each row of a chunk of any length. Such an <i>oversized</i> chunk is split before anything expands it. The methods can wait for edit

@@ -1,8 +1,11 @@
 package org.gngtree.cluster.deletion;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Deletion;
@@ -10,9 +13,12 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.api.Update;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.SnapshotChunks;
+import org.gngtree.cluster.column.ColumnSizes;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.FilterParser;

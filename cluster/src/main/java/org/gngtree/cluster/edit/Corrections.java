@@ -15,6 +15,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.core.attributes.AttributeChecksum;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeType;
@@ -24,6 +25,7 @@ import org.gngtree.core.attributes.Condition;
 import org.gngtree.core.attributes.FilterTable;
 import org.gngtree.core.attributes.PayloadDecoder;
 import org.gngtree.core.attributes.PayloadEncoder;
+import org.gngtree.core.attributes.PayloadSize;
 import org.gngtree.core.data.RowBlock;
 import org.jspecify.annotations.Nullable;
 

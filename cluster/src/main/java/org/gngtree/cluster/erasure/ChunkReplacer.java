@@ -1,11 +1,16 @@
 package org.gngtree.cluster.erasure;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
@@ -15,6 +20,8 @@ import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.ErasureCommands;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.InputReaders;
+import org.gngtree.cluster.column.ColumnSizes;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -14,6 +14,7 @@ import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.attributes.Condition;
 import org.gngtree.core.attributes.FilterTable;
 import org.gngtree.core.attributes.PayloadEncoder;
+import org.gngtree.core.attributes.PayloadSize;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.ColumnFrames;
 import org.gngtree.core.shard.IndexSubtree;

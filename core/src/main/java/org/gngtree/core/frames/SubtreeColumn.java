@@ -7,6 +7,7 @@ import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnBuilder;
 import org.gngtree.core.attributes.Condition;
+import org.gngtree.core.attributes.PayloadSize;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.shard.ColumnFrames;
 import org.jspecify.annotations.Nullable;

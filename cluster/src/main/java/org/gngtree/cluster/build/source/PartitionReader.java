@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.source;
 
 import java.util.function.Consumer;
 import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.attributes.PayloadSize;
 import org.gngtree.core.data.RowBlock;
 
 /**

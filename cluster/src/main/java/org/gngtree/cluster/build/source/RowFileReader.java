@@ -14,6 +14,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.attributes.PayloadSize;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.frames.ShardAttributes;

@@ -4,6 +4,7 @@ import java.util.List;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.column.ColumnSizes;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.core.attributes.ColumnSelector;
 

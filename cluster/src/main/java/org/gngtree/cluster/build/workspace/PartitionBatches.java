@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.workspace;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.membership.NodeContext;
 
 /** Groups partitions into the batches that one task reads. */

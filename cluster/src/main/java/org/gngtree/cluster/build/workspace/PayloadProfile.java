@@ -1,5 +1,25 @@
 package org.gngtree.cluster.build.workspace;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.column.ChunkColumnService;
+import org.gngtree.cluster.column.ColumnSizes;
+import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.data.ChunkIds;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.kernel.Hashes;
+
 /**
  * Finds how many rows of a build a shard can have if it gets those with the largest labels and attributes. The mean says nothing about that,
  * because similar vectors can share long values. The methods can block. See journal/K741-uneven-attributes.md.

@@ -1,0 +1,146 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+import static org.gngtree.simulation.DeletionScenario.DIMENSION;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.junit.jupiter.api.Test;
+
+/** Corrections that give a chunk more attribute bytes than an import could. A chunk holds 300 rows here, and so 300 kB of corrected values. */
+class LargeCorrectionTest {
+    private static final int CHUNK_ROW_COUNT = 300;
+    private static final String PERSON = "p".repeat(1000);
+
+    private DeletionScenario scenario;
+
+    @Test
+    void chunkIsSplitWhileAVersionNeedsItsOldValues() {
+        createScenario(FeatureLevels.SUPPORTED);
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 2, row -> row % 10 == 3 ? "deleted" : "old");
+            String digest = scenario.buildVersion().treeDigest();
+            enlargeRows();
+            scenario.deletePersons("deleted");
+
+            DeletionScenario.Export export = scenario.exportDataset(() -> {});
+
+            assertThat(scenario.listChunks()).hasSizeGreaterThan(2).allMatch(Chunk::hasEdits);
+            assertThat(export.parts()).hasSameSizeAs(scenario.listChunks());
+            scenario.restoreDataset("copy", export);
+            scenario.checkRestored("copy", export);
+            scenario.checkShardRepair();
+            assertThat(scenario.getStatus().versions().getFirst().treeDigest()).isEqualTo(digest);
+            assertThat(scenario.sendFile("base.csv", 0, 2).rowCount()).isEqualTo(540);
+            checkFoldedValues();
+        });
+    }
+
+    @Test
+    void buildWaitsUntilTheChunkOfMergedFilesIsSplit() {
+        createScenario(FeatureLevels.SUPPORTED);
+        scenario.setChunkRowCount(4);
+        scenario.scripted.runUnchecked(() -> {
+            IntStream.range(0, 64).forEach(index -> scenario.importFile("file-" + index, 1, _ -> "old"));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "merge", () -> scenario.listChunks().size() == 1 ? null : "pending");
+            scenario.buildVersion();
+            enlargeRows();
+
+            scenario.buildVersion();
+
+            assertThat(scenario.listChunks()).hasSizeGreaterThan(1);
+            checkFoldedValues();
+        });
+    }
+
+    @Test
+    void restoredCatalogFindsThePartsOfASplitChunk() {
+        createScenario(FeatureLevels.SUPPORTED);
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 2, _ -> "old");
+            scenario.buildVersion();
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            enlargeRows();
+            checkFoldedValues();
+
+            scenario.forceRecovery(restoreLog, List.of());
+            scenario.client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, true, "decision"));
+
+            scenario.buildVersion();
+            QueryRequest query = DeletionScenario.createPersonQuery(PERSON);
+            assertThat(scenario.client
+                            .callWithRetries("query", api -> api.runQuery(DATASET, query))
+                            .ids())
+                    .hasSize(600);
+            scenario.verifyVersions();
+        });
+    }
+
+    @Test
+    void valuesAboveTheMeanRowSizeAreRefusedUnlessFewRowsGetThem() {
+        createScenario(FeatureLevels.SUPPORTED);
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 1, row -> row < 10 ? "rare" : "old");
+
+            assertThatThrownBy(() -> scenario.updatePerson("old", PERSON, PERSON))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_TOO_LARGE)
+                    .hasMessageContaining("1,000 bytes on average");
+
+            assertThat(scenario.listEdits()).isEmpty();
+            assertThat(scenario.updatePerson("rare", PERSON, PERSON).updatedRowCount())
+                    .isEqualTo(10);
+        });
+    }
+
+    @Test
+    void correctionThatNeedsASplitIsRefusedBeforeTheUpgradeIsFinalized() {
+        createScenario(FeatureLevels.INITIAL);
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 1, _ -> "old");
+            scenario.buildVersion();
+
+            assertThatThrownBy(this::enlargeRows).hasMessageContaining("finalize-upgrade");
+
+            assertThat(scenario.updatePerson("middle", PERSON.substring(990), "l".repeat(1000))
+                            .updatedRowCount())
+                    .isEqualTo(CHUNK_ROW_COUNT);
+        });
+    }
+
+    /** Each of the two corrections is within the limit. */
+    private void enlargeRows() {
+        scenario.updatePerson("old", "middle", "l".repeat(1000));
+        scenario.updatePerson("middle", PERSON, null);
+    }
+
+    private void checkFoldedValues() {
+        scenario.setRetention(1);
+        scenario.buildVersion();
+        scenario.awaitErasure();
+        assertThat(scenario.listChunks()).noneMatch(Chunk::hasEdits);
+        scenario.checkPersons(PERSON, "old");
+        scenario.verifyVersions();
+    }
+
+    private void createScenario(FeatureLevels levels) {
+        ClusterShape shape = ScriptedCluster.createShape(
+                3, 3, CHUNK_ROW_COUNT * (DIMENSION * Float.BYTES + Long.BYTES + Integer.BYTES), 64 << 20);
+        scenario = new DeletionScenario(new ScriptedCluster(
+                        (descriptor, settings, runtime, log) -> {
+                            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, levels);
+                            node.start();
+                            return node.getApi();
+                        },
+                        shape))
+                .setChunkRowCount(CHUNK_ROW_COUNT);
+    }
+}
