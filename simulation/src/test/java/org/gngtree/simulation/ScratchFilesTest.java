@@ -12,7 +12,9 @@ import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The sorted rows of a first build. A sort runs on a thread of its own, and can therefore finish after its build has ended. */
@@ -54,6 +56,44 @@ class ScratchFilesTest {
                         file.getKey().startsWith("tmp-") && file.getValue().getSize() > 0)
                 .map(Map.Entry::getValue)
                 .toList();
+    }
+
+    @Test
+    void sortsEndWithTheirCancelledBuild() {
+        scripted.runUnchecked(() -> {
+            scripted.importer.uploadDistinctRows(RowFileScenario.ROW_COUNT);
+            scripted.client.startTask(() -> scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER));
+            while (listScratchFiles().isEmpty()
+                    || cluster.getCommittedCatalog().findActiveBuild().isEmpty()) {
+                scripted.client.sleep(Duration.ofNanos(100_000));
+            }
+            cluster.getNodes().forEach(node -> node.getMachine().setBackgroundSlowdown(SLOWDOWN));
+            long buildId = cluster.getCommittedCatalog()
+                    .findActiveBuild()
+                    .orElseThrow()
+                    .id();
+            scripted.builds.cancelBuild(buildId);
+            scripted.client.sleep(Duration.ofSeconds(3));
+            cluster.getNodes().forEach(node -> node.getMachine().setBackgroundSlowdown(1));
+            List<SimulatedFile> createdFiles = new ArrayList<>();
+            cluster.addListener(new ClusterListener() {
+                @Override
+                public void observeDiskOperation(
+                        SimulatedNode node,
+                        SimulatedDisk.Operation operation,
+                        String fileName,
+                        @Nullable SimulatedFile file) {
+                    if (node.isWorker() && operation == SimulatedDisk.Operation.CREATE) {
+                        createdFiles.add(file);
+                    }
+                }
+            });
+
+            scripted.client.sleep(Duration.ofSeconds(30));
+
+            // A write test has one byte.
+            assertThat(createdFiles).allMatch(file -> file.getSize() <= 1);
+        });
     }
 
     /** The other replicas begin to sort the partitions of a worker that dies in phase shards. */

@@ -123,6 +123,7 @@ final class ShardStorer implements AutoCloseable {
                             "building shard " + request.shardIndex());
             try (MemoryBudget.Reservation reservation =
                     node.memory().reserveBytes(MemoryPool.BUILD_TASKS, estimateTaskBytes(payloadBytes))) {
+                request.job().checkActive(node.getCatalog());
                 TemporaryFile file = indexFile == null ? store.createTemporaryFile(expectedIndexBytes) : indexFile;
                 indexFile = file;
                 RowBlock block = pool.acquireBlock(Math.toIntExact(rowCount));

@@ -71,6 +71,7 @@ final class RunWriter implements AutoCloseable {
         long sortBytes =
                 BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension()) + payloadBytes;
         try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, sortBytes)) {
+            job.checkActive(node.getCatalog());
             RowBlock buffer = blockPool.acquireBlock(rowCount);
             StoredRun run = sortPartitions(job, partitions, buffer);
             blockPool.releaseBlock(buffer);
@@ -99,6 +100,7 @@ final class RunWriter implements AutoCloseable {
                     new StoredRun.Member(
                             checksum, statistics.size(), inPlaceRows == null ? null : inPlaceRows.build()));
             statistics.add(sorter.finishPartition().toBytes());
+            job.checkActive(node.getCatalog());
         }
         long readNanos = node.scheduler().getNanoTime() - startNanoTime;
 
@@ -107,6 +109,7 @@ final class RunWriter implements AutoCloseable {
         long byteCount = estimateBytes(buffer)
                 + statistics.stream().mapToLong(bytes -> bytes.length).sum();
         boolean isClustered = partitions.stream().anyMatch(workspace.getSources(job)::isClustered);
+        job.checkActive(node.getCatalog());
         SegmentFile.Index segments = storeSegments(
                 tryReserveHeap(byteCount, isClustered)
                         ? new ScratchSpace.OnHeap(node.scheduler(), byteCount)

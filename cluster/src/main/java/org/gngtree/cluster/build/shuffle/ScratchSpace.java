@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build.shuffle;
 
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -72,11 +73,18 @@ sealed interface ScratchSpace extends AutoCloseable {
         }
 
         @Override
-        public synchronized void readFully(long position, ByteBuffer destination) {
+        public synchronized void readFully(long position, ByteBuffer destination) throws IOException {
+            if (position + destination.remaining() > count) {
+                throw new EOFException("the sorted rows have been discarded");
+            }
             destination.put(buf, Math.toIntExact(position), destination.remaining());
         }
 
+        /** A late request can keep the run reachable after its reservation has ended. */
         @Override
-        public void close() {}
+        public synchronized void close() {
+            buf = new byte[0];
+            count = 0;
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.RowBlock;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubtreeSink implements AutoCloseable {
     private final Scheduler scheduler;
-    private final ShardRows collector;
+    private final Object collectorLock = new Object();
 
     /** Keeps the calls that wait for the collector off the disk threads. */
     private final Semaphore permit = new Semaphore(1, /* fair= */ true);
@@ -30,8 +31,8 @@ final class SubtreeSink implements AutoCloseable {
     private final Map<String, Long> deliveryNanoTimes = new ConcurrentHashMap<>();
     private volatile boolean mayRepeatRows;
 
-    /** Guarded by {@link #collector}. */
-    private boolean isClosed;
+    /** Guarded by {@link #collectorLock}. Null once closed, because an abandoned call can keep this sink for long after the rows are released. */
+    private @Nullable ShardRows collector;
 
     SubtreeSink(Scheduler scheduler, List<Integer> partitions, ShardRows collector) {
         this.scheduler = scheduler;
@@ -78,7 +79,7 @@ final class SubtreeSink implements AutoCloseable {
             Tasks.runWithPermit(
                     permit,
                     () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-                        useCollector(() -> collector.addSegments(segments));
+                        useCollector(rows -> rows.addSegments(segments));
                         return true;
                     }));
         }
@@ -86,16 +87,16 @@ final class SubtreeSink implements AutoCloseable {
 
     /** See {@link ShardRows#addRows}. Call it from a unit of work. */
     void addRows(RowBlock rows, int[] treeNodeIds, int offset) {
-        useCollector(() -> collector.addRows(rows, treeNodeIds, offset));
+        useCollector(destination -> destination.addRows(rows, treeNodeIds, offset));
     }
 
-    private void useCollector(Runnable action) {
-        synchronized (collector) {
-            if (mayRepeatRows && !isClosed) {
-                collector.startDroppingDuplicates();
-            }
-            if (!isClosed) {
-                action.run();
+    private void useCollector(Consumer<ShardRows> action) {
+        synchronized (collectorLock) {
+            if (collector != null) {
+                if (mayRepeatRows) {
+                    collector.startDroppingDuplicates();
+                }
+                action.accept(collector);
             }
         }
     }
@@ -106,8 +107,8 @@ final class SubtreeSink implements AutoCloseable {
         synchronized (this) {
             unfinishedPartitions.clear();
         }
-        synchronized (collector) {
-            isClosed = true;
+        synchronized (collectorLock) {
+            collector = null;
         }
     }
 }

@@ -1,5 +1,7 @@
 package org.gngtree.cluster.build.workspace;
 
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.catalog.Catalog;
@@ -26,6 +28,13 @@ public record BuildJob(
     public static BuildJob fromCatalog(Catalog catalog, long buildId, boolean repair, String sender) {
         return new BuildJob(
                 catalog.getBuildKey(buildId), catalog.revision(), repair, sender, null, BuildSources.NO_GENERATION);
+    }
+
+    /** Throws if the build has ended in {@code catalog}, which must have reached {@link #revision}. A repair has no end there. */
+    public void checkActive(Catalog catalog) {
+        if (!repair && !catalog.isOwnerActive(key.id())) {
+            throw new ApiException(ErrorCode.CONFLICT, "build " + key.id() + " has ended");
+        }
     }
 
     public BuildJob forwardFrom(String node) {

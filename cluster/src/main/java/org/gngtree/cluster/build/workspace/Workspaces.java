@@ -52,9 +52,7 @@ public final class Workspaces {
 
     public <T> T useWorkspace(BuildJob job, Function<Workspace, T> action) {
         Catalog catalog = node.catalogClient().awaitRevision(job.revision());
-        if (!job.repair() && !catalog.isOwnerActive(job.key().id())) {
-            throw new ApiException(ErrorCode.CONFLICT, "build " + job.key().id() + " has ended");
-        }
+        job.checkActive(catalog);
         if (!catalog.getBuildKey(job.key().id()).equals(job.key())) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,

@@ -3,6 +3,7 @@ package org.gngtree.cluster.build.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,22 @@ class SubtreeSinkTest {
     @AfterEach
     void closeScheduler() {
         scheduler.close();
+    }
+
+    /** An abandoned call keeps its sink until the source replies. */
+    @Test
+    void closedSinkReleasesItsRows() {
+        RowBlock block = new RowBlock(1, 40);
+        WeakReference<RowBlock> reference = new WeakReference<>(block);
+        SubtreeSink abandoned = new SubtreeSink(
+                scheduler, List.of(0), new ShardRows(new int[1], List.of(new NodeSpec(0, 0, 40, 0, 39, false)), block));
+        block = null;
+
+        abandoned.close();
+        System.gc();
+
+        assertThat(reference.refersTo(null)).isTrue();
+        assertThat(abandoned.listUnfinishedPartitions(List.of(0))).isEmpty();
     }
 
     @Test
