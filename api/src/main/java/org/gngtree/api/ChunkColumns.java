@@ -1,5 +1,8 @@
 package org.gngtree.api;
 
+import java.util.AbstractList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,4 +18,36 @@ public record ChunkColumns(
         @Nullable List<String> labels, @Nullable Map<String, List<@Nullable Object>> attributes) {
     /** The upper limit of the size in UTF-8 of one label or other string. */
     public static final int MAX_LABEL_BYTES = 1024;
+
+    /** Returns these columns after {@link AttributeScalars#normalizeValue}, without which NaN would be sent as a string. */
+    public ChunkColumns normalizeValues() {
+        if (attributes == null) {
+            return this;
+        }
+        Map<String, List<@Nullable Object>> normalized = new LinkedHashMap<>();
+        attributes.forEach((name, values) -> normalized.put(name, viewNormalized(values)));
+        return new ChunkColumns(labels, normalized);
+    }
+
+    /** The command's lists decode each value on access, and a copy would take several times their memory. */
+    private static List<@Nullable Object> viewNormalized(List<@Nullable Object> values) {
+        return new AbstractList<@Nullable Object>() {
+            @Override
+            public @Nullable Object get(int index) {
+                return AttributeScalars.normalizeValue(values.get(index));
+            }
+
+            @Override
+            public Iterator<@Nullable Object> iterator() {
+                return values.stream()
+                        .<@Nullable Object>map(AttributeScalars::normalizeValue)
+                        .iterator();
+            }
+
+            @Override
+            public int size() {
+                return values.size();
+            }
+        };
+    }
 }

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.AttributeDefinition.Type;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
@@ -70,6 +71,22 @@ class EqualValuesIT extends ImportFixture {
         assertStoredTable(0);
     }
 
+    @Test
+    void notANumberIsNullInAnUploadOfColumnsAndInAnUpdate() {
+        AttributeDefinition person = new AttributeDefinition("person", Type.STRING);
+        DatasetSchema schema = new DatasetSchema(1, List.of(), null, List.of(person), false);
+        try (GngTreeClient client = createClient()) {
+            long importId = client.beginImport(dataset, new ImportRequest(1, 1).withSchema(schema), null)
+                    .id();
+            client.uploadColumns(importId, 0, new ChunkColumns(null, Map.of("person", List.of(Double.NaN))));
+            client.uploadChunk(importId, 0, null, new byte[Float.BYTES]);
+            client.commitImport(importId, 1);
+
+            assertThat(client.getRow(dataset, 0).attributes()).containsEntry("person", null);
+        }
+        assertThat(ColumnValues.fromMap(Map.of("person", Double.NaN)).json()).hasToString("{\"person\":null}");
+    }
+
     /** The command refuses this mixture before it sends a request, so the test calls the route. */
     @Test
     void loadDoesNotDropTheAttributesOfALaterFile() throws IOException {
@@ -87,6 +104,23 @@ class EqualValuesIT extends ImportFixture {
                     .hasMessageContainingAll("values.npz", "[person]", "separately");
             client.abortImport(importId);
         }
+    }
+
+    /** Releases before 0.5.0 stored labels without their column's name, as a program does. */
+    @Test
+    void datasetWithUnnamedLabelsRefusesToOmitAColumn() throws IOException {
+        DatasetSchema schema = new DatasetSchema(1, List.of("x"), null, List.of(), false);
+        try (GngTreeClient client = createClient();
+                DatasetImport rows = DatasetImport.begin(client, dataset, new ImportRequest(1, 1).withSchema(schema))) {
+            rows.addRows(new float[] {0.5f}, 1, new ChunkColumns(List.of("s1"), null));
+            rows.commitRows();
+        }
+        Path labelled = writeFile("labelled.csv", "specimen,x\ns2,1.5\n");
+
+        runImport(labelled).assertFailure("specimen; pass --label-column");
+        assertRowCount(runImport(writeFile("plain.csv", "x\n2.5\n")), 2);
+        assertRowCount(runImport(writeFile("note.csv", "note,x\na,3.5\n"), "--ignore-column=label"), 3);
+        assertRowCount(runImport(labelled, "--label-column=specimen"), 4);
     }
 
     private void assertStoredTable(long firstId) {

@@ -32,7 +32,7 @@ public sealed interface ImportCalls extends ImportApi permits GngTreeClient {
     @Override
     default void uploadColumns(long importId, int chunkIndex, ChunkColumns columns) {
         ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex + "/labels");
-        getConnection().executeCall(call.withIdempotencyKey(null).withJson(columns));
+        getConnection().executeCall(call.withIdempotencyKey(null).withJson(columns.normalizeValues()));
     }
 
     @Override

@@ -151,6 +151,13 @@ public record VectorFile(InputFile input, ReadOptions options, long rowCount, Li
         }
     }
 
+    /** Returns the columns that are neither read nor ignored by an option. Opens the file. */
+    public List<String> listOmittedNames() throws IOException {
+        try (RowReader reader = openReader(input, options, DecoderLimit.HEAP)) {
+            return reader.getColumns(options).omittedNames();
+        }
+    }
+
     /** Returns this file with its vector columns in the order in which they are written. */
     public VectorFile bindInFileOrder() throws IOException {
         try (RowReader reader = openReader(input, options, DecoderLimit.HEAP)) {

@@ -71,6 +71,10 @@ public final class FileImport {
             ReadOptions options = settings.readOptions()
                     .withSchema(existing.map(DatasetStatus::getSchema).orElse(null));
             FileSelection selection = new FileSelection(settings, options, inputs, fingerprints, identities);
+            if (existing.isPresent()) {
+                UnnamedLabelCheck.checkFiles(
+                        client, settings, existing.get().getSchema(), selection.getSelectedFiles());
+            }
             boolean isComplete = selection.getSelectedFiles().stream().allMatch(file -> file.rowCount() == 0)
                     && (settings.skipsImported() || !selection.getSkippedFiles().isEmpty());
             DatasetStatus status = isComplete && existing.isPresent()
