@@ -41,6 +41,21 @@ def test_export_syncs_the_parent_of_each_directory_that_it_creates(new_dataset, 
     assert {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))} == synced_inodes
 
 
+def test_pandas_keeps_large_integers_beside_nulls_by_default(new_dataset, tmp_path):
+    pytest.importorskip("pyarrow")
+    pd = pytest.importorskip("pandas")
+    persons = [2**60 + 1, 2**60 + 2]
+    new_dataset.import_rows([[0.5]])
+    new_dataset.import_rows([[1.5], [2.5]], ["a", "b"], attributes={"person": persons, "day": ["2020-02-29", None]})
+    new_dataset.export_rows(tmp_path / "export")
+
+    frame = pd.read_parquet(tmp_path / "export")
+
+    assert list(map(int, frame["person"].dropna())) == persons
+    assert frame["id"].tolist() == [0, 1, 2]
+    assert frame["day"].tolist() == [None, datetime.date(2020, 2, 29), None]
+
+
 def test_restore_keeps_the_ids(client, new_dataset, export_directory):
     new_dataset.delete()
 

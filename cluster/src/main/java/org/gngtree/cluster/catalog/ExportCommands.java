@@ -2,6 +2,7 @@ package org.gngtree.cluster.catalog;
 
 import java.util.Objects;
 import java.util.SortedMap;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.pcollections.TreePMap;
 
 /** The commands of exports and restores. Each of those is an import, which supplies its timeout and its end. See journal/export.md. */
@@ -23,8 +24,12 @@ public final class ExportCommands {
                         1,
                         Import.SourceFiles.NONE,
                         new Import.Options(0, false, current.getSchema(), null)));
+                int level = editor.getBase().resolveFeatureLevel();
                 ExportPin pin = new ExportPin(
-                        editor.getBase().getDatasetRevision(dataset), input.nextRowId(), input.lastFileId());
+                        editor.getBase().getDatasetRevision(dataset),
+                        input.nextRowId(),
+                        input.lastFileId(),
+                        level < FeatureLevels.LEVEL_2 ? null : level);
                 editor.putDataset(
                         current.withInput(input.withEdits(input.edits().withExport(id, pin))));
                 return id;

@@ -184,7 +184,8 @@ public final class ExportService {
             plan = new Plan(
                     catalog.findHistoryId(),
                     snapshot,
-                    ExportPart.Layout.fromSchema(snapshot.schema(), hasLabels),
+                    ExportPart.Layout.fromSchema(snapshot.schema(), hasLabels)
+                            .withPandasMetadata(snapshot.pin().featureLevel() != null),
                     node.scheduler().getNanoTime());
             plans.put(id, plan);
             node.scheduler()

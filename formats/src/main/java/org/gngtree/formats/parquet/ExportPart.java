@@ -23,15 +23,25 @@ public record ExportPart(RowBlock rows, @Nullable ColumnSet columns) {
     /** The id and the vector precede the nullable fields. */
     static final int FIXED_FIELD_COUNT = 2;
 
-    /** The field names that all parts of an export share, so that readers can concatenate them. */
-    public record Layout(String idName, String vectorName, List<AttributeDefinition> valueColumns) {
+    /**
+     * The field names that all parts of an export share, so that readers can concatenate them.
+     *
+     * @param hasPandasMetadata false at feature level 1, where a worker of release 0.5.0 may write the same part
+     */
+    public record Layout(
+            String idName, String vectorName, List<AttributeDefinition> valueColumns, boolean hasPandasMetadata) {
         /** An attribute keeps its name, so the id or the vector gets leading underscores if an attribute has theirs. */
         public static Layout fromSchema(DatasetSchema schema, boolean hasLabels) {
             List<AttributeDefinition> columns = new ArrayList<>(schema.attributeColumns());
             if (hasLabels) {
                 columns.addFirst(new AttributeDefinition(ColumnSet.LABEL_NAME, AttributeDefinition.Type.STRING));
             }
-            return new Layout(findUnusedName("id", schema), findUnusedName("vector", schema), List.copyOf(columns));
+            return new Layout(
+                    findUnusedName("id", schema), findUnusedName("vector", schema), List.copyOf(columns), false);
+        }
+
+        public Layout withPandasMetadata(boolean isWritten) {
+            return new Layout(idName, vectorName, valueColumns, isWritten);
         }
 
         private static String findUnusedName(String name, DatasetSchema schema) {

@@ -72,7 +72,12 @@ public final class ExportPartWriter {
             storedFlags.append(column == null ? '0' : '1');
             writer.writeValues(definition, column);
         }
-        return writer.writeFooter(storedFlags.toString());
+        List<KeyValue> metadata = new ArrayList<>();
+        metadata.add(new KeyValue(ExportPart.STORED_COLUMNS_KEY).setValue(storedFlags.toString()));
+        if (layout.hasPandasMetadata()) {
+            metadata.add(new KeyValue(PandasMetadata.KEY).setValue(PandasMetadata.describeLayout(layout)));
+        }
+        return writer.writeFooter(metadata);
     }
 
     private void writeIds(String name, long[] ids) throws IOException {
@@ -187,7 +192,7 @@ public final class ExportPartWriter {
                         startOffset)));
     }
 
-    private byte[] writeFooter(String storedFlags) throws IOException {
+    private byte[] writeFooter(List<KeyValue> metadata) throws IOException {
         int startOffset = file.size();
         Util.writeFileMetaData(
                 new FileMetaData(
@@ -195,8 +200,7 @@ public final class ExportPartWriter {
                                 fields,
                                 rowCount,
                                 List.of(new RowGroup(columnChunks, startOffset - ExportPart.MAGIC.length, rowCount)))
-                        .setKey_value_metadata(
-                                List.of(new KeyValue(ExportPart.STORED_COLUMNS_KEY).setValue(storedFlags)))
+                        .setKey_value_metadata(metadata)
                         .setCreated_by("gngtree"),
                 file);
         file.writeBytes(encodeSize(file.size() - startOffset));

@@ -147,7 +147,7 @@ final class ParquetSchema {
 
     /** pandas stores a named index as an ordinary column, and lists it in the file's metadata. */
     private void checkPandasIndex(FileMetaData metadata, ColumnBinding binding) throws InvalidVectorFileException {
-        String description = metadata.keyValueMetadata().get("pandas");
+        String description = metadata.keyValueMetadata().get(PandasMetadata.KEY);
         if (description == null || !binding.isDefaultScalars()) {
             return;
         }
