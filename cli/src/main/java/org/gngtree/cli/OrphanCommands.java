@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.OrphanList;
 import org.gngtree.api.OrphanedFile;
 import org.gngtree.cli.console.CommandFailure;
@@ -52,11 +54,39 @@ final class OrphanCommands {
                             paramLabel = "DIR",
                             description = "The directory for the files.")
                     Path outputDirectory,
+            @Option(
+                            names = "--include-deleted-rows",
+                            description =
+                                    "Export files that may hold deleted rows or old values, which an import brings back.")
+                    boolean includesDeletedRows,
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (GngTreeClient client = connection.createClient()) {
-            console.printResult(new OrphanExport(client::readOrphanedRows, outputDirectory)
-                    .exportFiles(selectFiles(client.listOrphanedFiles(), ownerId)));
+            OrphanList orphans = client.listOrphanedFiles();
+            OrphanList selected = selectFiles(orphans, ownerId);
+            if (!includesDeletedRows) {
+                checkNoEditedRows(client, orphans, ownerId);
+            }
+            console.printResult(new OrphanExport(client::readOrphanedRows, outputDirectory).exportFiles(selected));
+        }
+    }
+
+    /** An orphaned chunk records neither its dataset nor its ids, so no edit can be applied to it. */
+    private static void checkNoEditedRows(GngTreeClient client, OrphanList orphans, long ownerId) {
+        Optional<String> source = orphans.files().stream()
+                .filter(file -> file.kind().equals("edit") && file.ownerId() > ownerId)
+                .findFirst()
+                .map(file -> "the lost edit " + file.ownerId())
+                .or(() -> client.listDatasets().stream()
+                        .map(DatasetStatus::name)
+                        .filter(name ->
+                                client.getErasureStatus(name).blockingOrphans().contains(ownerId))
+                        .findFirst()
+                        .map(name -> "an edit of dataset '" + name + "'"));
+        if (source.isPresent()) {
+            throw new CommandFailure(
+                    "the files of " + ownerId + " may hold rows that " + source.get()
+                            + " has deleted or corrected; pass --include-deleted-rows, and repeat those edits after the import, before a build");
         }
     }
 

@@ -61,6 +61,34 @@ class OrphanCommandsIT {
         runApiCommand("build", "submit", "prints", "--wait").assertSuccess();
     }
 
+    @Test
+    @Timeout(300)
+    void lostImportWithDeletedRowsIsExportedOnlyOnRequest() throws Exception {
+        Path backup = directory.resolve("catalog.backup");
+        runClusterCommand("start", "--coordinators=1", "--workers=1");
+        importFiles(Files.writeString(directory.resolve("kept.jsonl"), "{\"vector\":[1,2],\"label\":\"kept\"}"));
+        runApiCommand("backup", backup).assertSuccess();
+        importFiles(Files.writeString(directory.resolve("lost.jsonl"), "{\"vector\":[3,4],\"label\":\"deleted\"}"));
+        runApiCommand("dataset", "delete-rows", "prints", "--filter", "{\"label\":{\"eq\":\"deleted\"}}")
+                .assertSuccess();
+        restoreBackup(backup);
+        JsonNode owners = awaitCompleteList().get("owners");
+        Object[] export = {"orphan", "export", owners.at("/0/id").asLong(), "--output", directory.resolve("lost")};
+
+        runApiCommand(export).assertFailure("may hold rows that the lost edit");
+        runApiCommand("dataset", "recover-deletions", "prints", "--apply").assertSuccess();
+        runApiCommand("orphan", "purge", owners.at("/1/id").asLong()).assertSuccess();
+        runApiCommand(export).assertFailure("may hold rows that an edit of dataset 'prints'");
+
+        assertThat(directory.resolve("lost")).doesNotExist();
+        assertThat(runApiCommand(Stream.concat(Stream.of(export), Stream.of("--include-deleted-rows"))
+                                .toArray())
+                        .parseJson()
+                        .get("row_count")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
     private void restoreBackup(Path backup) throws Exception {
         var steps = new RecoverySteps(Launcher.create(directory), directory.resolve("cluster"));
         runClusterCommand("stop");

@@ -8,8 +8,12 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.gngtree.api.ColumnValues;
+import org.gngtree.api.Filter;
+import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -69,6 +73,61 @@ class ChangedWorkersRestoreTest {
             addedWorkers.forEach(this::startLateWorker);
             scenario.recoverDeletions(true);
             scenario.checkPersons("p3", "p4");
+        });
+    }
+
+    /** One worker cannot hold all replicas, so nothing waits for it. It stands for workers that the leader's cluster.json lacks. */
+    @Test
+    void editFileOfALateWorkerNeedsAnotherDecision() {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            List<String> addedWorkers = addWorkers(1);
+            scenario.deletePersons("p3");
+            String lateName = scenario.listEdits().getLast().fileName();
+            scenario.deletePersons("p4");
+            moveFile(lateName, addedWorkers);
+            scenario.forceRecovery(restoreLog, addedWorkers);
+            scenario.recoverDeletions(true);
+
+            startLateWorker(addedWorkers.getFirst());
+            client.sleep(Duration.ofSeconds(20));
+
+            assertThatThrownBy(this::countHits).hasMessageContaining("recover-deletions");
+            scenario.recoverDeletions(true);
+            assertThat(listPersonIds("p3", "p4")).isEmpty();
+        });
+    }
+
+    @Test
+    void correctionOfALateWorkerKeepsItsOrder() {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            List<String> addedWorkers = addWorkers(1);
+            scenario.updatePerson("p1", "earlier", null);
+            updatePersons("late", "earlier", "p2", "p3");
+            String lateName = scenario.listEdits().getLast().fileName();
+            client.callWithRetries(
+                    "update",
+                    api -> api.submitUpdate(
+                            DATASET,
+                            new UpdateRequest(
+                                    Filter.createIn("label", List.of(DeletionModel.createLabel(100))),
+                                    ColumnValues.fromMap(Map.of("person", "later")),
+                                    null),
+                            "later"));
+            moveFile(lateName, addedWorkers);
+            scenario.forceRecovery(restoreLog, addedWorkers);
+            scenario.recoverDeletions(true);
+            updatePersons("new", "p3");
+
+            startLateWorker(addedWorkers.getFirst());
+            client.sleep(Duration.ofSeconds(20));
+            scenario.recoverDeletions(true);
+
+            assertThat(listPersonIds("earlier", "p1", "p2", "p3")).isEmpty();
+            assertThat(listPersonIds("late")).contains(50, 101).doesNotContain(100, 150);
+            assertThat(listPersonIds("later")).containsExactly(100);
+            assertThat(listPersonIds("new")).contains(150);
         });
     }
 
@@ -194,6 +253,18 @@ class ChangedWorkersRestoreTest {
             files.put(name, file);
             disk.replaceFiles(files);
         }
+    }
+
+    private void updatePersons(String newPerson, String... persons) {
+        UpdateRequest request = new UpdateRequest(
+                DeletionScenario.selectPersons(persons), ColumnValues.fromMap(Map.of("person", newPerson)), null);
+        scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, newPerson)));
+    }
+
+    private long[] listPersonIds(String... persons) {
+        return client.callWithRetries(
+                        "query", api -> api.runQuery(DATASET, DeletionScenario.createPersonQuery(persons)))
+                .ids();
     }
 
     private long countHits() {

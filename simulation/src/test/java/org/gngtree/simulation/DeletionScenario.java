@@ -24,6 +24,7 @@ import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
@@ -34,6 +35,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExportSession;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.OrphanedFile;
 import org.gngtree.api.PartDigests;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
@@ -505,6 +507,13 @@ final class DeletionScenario {
                         client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, applies, "decision"))));
         client.sleep(Duration.ofSeconds(3));
         return results.getFirst();
+    }
+
+    void purgeOrphans() {
+        client.callWithRetries("list", ClusterApi::listOrphanedFiles).files().stream()
+                .map(OrphanedFile::ownerId)
+                .distinct()
+                .forEach(ownerId -> client.callWithRetries("purge", api -> api.purgeOrphanedFiles(ownerId)));
     }
 
     Runnable isolateNode(String name) {

@@ -13,12 +13,10 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
-import org.gngtree.api.OrphanedFile;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
 import org.gngtree.api.UpdateRequest;
@@ -55,7 +53,7 @@ class LostDeletionTest {
                 assertThatThrownBy(this::countHits).isInstanceOf(ApiException.class);
                 client.sleep(Duration.ofMillis(100));
             }
-            purgeOrphans();
+            scenario.purgeOrphans();
             client.sleep(Duration.ofSeconds(10));
             assertThatThrownBy(this::countHits).hasMessageContaining("recover-deletions");
             assertThatThrownBy(() -> client.callNode(client.drawNode(), api -> api.getRow(DATASET, 150)))
@@ -66,7 +64,7 @@ class LostDeletionTest {
                     .as("the repeated request")
                     .isEqualTo(applies ? rowCount : 0);
             assertThat(countHits()).isEqualTo(applies ? 2000 - rowCount : 2000);
-            purgeOrphans();
+            scenario.purgeOrphans();
             scenario.scripted.convergence.awaitStorage();
         });
     }
@@ -155,7 +153,7 @@ class LostDeletionTest {
             client.sleep(Duration.ofMinutes(3));
             assertThat(scenario.getErasureStatus().blockingOrphans()).isNotEmpty();
             assertThat(scenario.findDeletedRows()).isNotEmpty();
-            purgeOrphans();
+            scenario.purgeOrphans();
             scenario.awaitErasure();
         });
     }
@@ -177,7 +175,7 @@ class LostDeletionTest {
 
             scenario.recoverDeletions(applies);
 
-            purgeOrphans();
+            scenario.purgeOrphans();
             QueryRequest request = DeletionScenario.createPersonQuery("p0", "p1", "p2", "known", "lost");
             scenario.model.checkAnswer(
                     request,
@@ -259,7 +257,7 @@ class LostDeletionTest {
             scenario.forceRecovery(restoreLog, List.of());
             if (purgesEarly) {
                 client.sleep(Duration.ofSeconds(30));
-                purgeOrphans();
+                scenario.purgeOrphans();
             }
 
             scenario.recoverDeletions(true);
@@ -457,12 +455,5 @@ class LostDeletionTest {
         return client.callNode(client.drawNode(), api -> api.runQuery(DATASET, ALL_ROWS))
                 .ids()
                 .length;
-    }
-
-    private void purgeOrphans() {
-        client.callWithRetries("list", ClusterApi::listOrphanedFiles).files().stream()
-                .map(OrphanedFile::ownerId)
-                .distinct()
-                .forEach(ownerId -> client.callWithRetries("purge", api -> api.purgeOrphanedFiles(ownerId)));
     }
 }

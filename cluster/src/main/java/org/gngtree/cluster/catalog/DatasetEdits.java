@@ -4,7 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileState;
@@ -23,6 +26,8 @@ import org.pcollections.TreePMap;
  * @param exports the open exports, by the id of the import that stands for each
  * @param recordedStates by file id, the states that {@link FileStates} cannot derive: {@link FileState#REMOVED_AFTER_CORRECTION}, and
  *     {@link FileState#CORRECTED} for a correction before an export. Empty at feature level 1
+ * @param decidedOwnerIds the further owners of decided edit files, and those of the edits that have repeated their corrections. Null
+ *     until a decision at feature level 2
  */
 public record DatasetEdits(
         List<Edit> edits,
@@ -31,9 +36,10 @@ public record DatasetEdits(
         long compactionCount,
         long recoveredOwnerId,
         SortedMap<Long, ExportPin> exports,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, FileState> recordedStates) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, FileState> recordedStates,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> decidedOwnerIds) {
     static final DatasetEdits NONE =
-            new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty());
+            new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty(), null);
 
     public DatasetEdits {
         editedFiles = TreePMap.fromSortedMap(editedFiles);
@@ -92,7 +98,8 @@ public record DatasetEdits(
                 compactionCount,
                 recoveredOwnerId,
                 exports,
-                recordedStates);
+                recordedStates,
+                decidedOwnerIds);
     }
 
     DatasetEdits withAcknowledgement(long revision) {
@@ -103,7 +110,8 @@ public record DatasetEdits(
                 compactionCount,
                 recoveredOwnerId,
                 exports,
-                recordedStates);
+                recordedStates,
+                decidedOwnerIds);
     }
 
     DatasetEdits countCompaction() {
@@ -114,10 +122,21 @@ public record DatasetEdits(
                 compactionCount + 1,
                 recoveredOwnerId,
                 exports,
-                recordedStates);
+                recordedStates,
+                decidedOwnerIds);
     }
 
-    DatasetEdits withRecovery(long ownerId) {
+    /** Returns whether the operator has decided about the orphaned edit file of {@code ownerId}. */
+    public boolean isDecided(long ownerId) {
+        return ownerId <= recoveredOwnerId || (decidedOwnerIds != null && decidedOwnerIds.contains(ownerId));
+    }
+
+    DatasetEdits withRecovery(long ownerId, @Nullable SortedSet<Long> ownerIds) {
+        SortedSet<Long> decidedIds = decidedOwnerIds;
+        if (ownerIds != null) {
+            decidedIds = new TreeSet<>(ownerIds);
+            decidedIds.addAll(Objects.requireNonNullElse(decidedOwnerIds, Set.of()));
+        }
         return new DatasetEdits(
                 edits,
                 acknowledgedRevision,
@@ -125,7 +144,8 @@ public record DatasetEdits(
                 compactionCount,
                 Math.max(recoveredOwnerId, ownerId),
                 exports,
-                recordedStates);
+                recordedStates,
+                decidedIds);
     }
 
     /** Adds the export {@code id}, or removes it if {@code pin} is null. */
@@ -138,7 +158,8 @@ public record DatasetEdits(
                 compactionCount,
                 recoveredOwnerId,
                 pin == null ? pins.minus(id) : pins.plus(id, pin),
-                recordedStates);
+                recordedStates,
+                decidedOwnerIds);
     }
 
     /** Sets the recorded state of the file {@code fileId}, or removes it if {@code state} is null. */
@@ -151,7 +172,8 @@ public record DatasetEdits(
                 compactionCount,
                 recoveredOwnerId,
                 exports,
-                state == null ? states.minus(fileId) : states.plus(fileId, state));
+                state == null ? states.minus(fileId) : states.plus(fileId, state),
+                decidedOwnerIds);
     }
 
     /** Like {@link #withEditedFile}, for a file that has lost rows. */
@@ -183,7 +205,8 @@ public record DatasetEdits(
                 compactionCount,
                 recoveredOwnerId,
                 exports,
-                recordedStates);
+                recordedStates,
+                decidedOwnerIds);
     }
 
     DatasetEdits dropFileName(long fileId) {
@@ -199,6 +222,7 @@ public record DatasetEdits(
                 compactionCount,
                 recoveredOwnerId,
                 exports,
-                recordedStates);
+                recordedStates,
+                decidedOwnerIds);
     }
 }

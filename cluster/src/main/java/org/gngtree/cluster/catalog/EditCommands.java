@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that delete and correct rows. See journal/deletion.md and journal/corrections.md. */
@@ -216,14 +218,19 @@ public final class EditCommands {
         }
     }
 
-    /** Records the operator's decision about the orphaned edit files of the dataset with {@code datasetKey}, up to {@code ownerId}. */
-    public record ResolveLostEdits(String dataset, String datasetKey, long ownerId) implements Command {
+    /** Records the operator's decision about the orphaned edit files of the dataset with {@code datasetKey}: those up to {@code ownerId}, and those of {@code ownerIds}. */
+    public record ResolveLostEdits(
+            String dataset,
+            String datasetKey,
+            long ownerId,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable SortedSet<Long> ownerIds)
+            implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Dataset current = editor.getBase().requireDataset(dataset);
             if (editor.getBase().computeDatasetKey(dataset).equals(datasetKey)) {
                 editor.putDataset(current.withInput(
-                        current.input().withEdits(current.input().edits().withRecovery(ownerId))));
+                        current.input().withEdits(current.input().edits().withRecovery(ownerId, ownerIds))));
             }
             return 0;
         }

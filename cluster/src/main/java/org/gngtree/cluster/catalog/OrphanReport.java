@@ -3,9 +3,12 @@ package org.gngtree.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Collections;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's summary of its orphaned files. The catalog records the last one, so that it is known while the node is down.
@@ -13,15 +16,17 @@ import org.gngtree.api.NodeRole;
  * @param historyId the {@link Catalog#findHistoryId} with which the node has compared its files
  * @param uncopiedFileCount those of the files that no drain has copied to enough other workers
  * @param lastEditOwners the highest owner id of the edit files among them, by {@link Catalog#computeDatasetKey}
+ * @param editOwners all these owner ids; null below feature level 2
  */
 public record OrphanReport(
         String historyId,
         int fileCount,
         long byteCount,
         int uncopiedFileCount,
-        SortedMap<String, Long> lastEditOwners) {
+        SortedMap<String, Long> lastEditOwners,
+        @SinceLevel(FeatureLevels.LEVEL_2) @Nullable SortedMap<String, SortedSet<Long>> editOwners) {
     /** Stands for a node that has joined a recovered cluster, until its first report. */
-    static final OrphanReport JOINED = new OrphanReport("", 0, 0, 0, Collections.emptySortedMap());
+    static final OrphanReport JOINED = new OrphanReport("", 0, 0, 0, Collections.emptySortedMap(), null);
 
     /** Returns whether this is {@link #JOINED}. */
     @JsonIgnore

@@ -2,15 +2,17 @@ package org.gngtree.cluster.deletion;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.Filter;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
-import org.gngtree.cluster.catalog.EditCommands;
-import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.erasure.ChunkRecovery;
 import org.gngtree.cluster.membership.CatalogClient;
@@ -59,34 +61,28 @@ public final class DeletionService {
         List<String> names = orphaned.listNames(BlobKind.EDIT).stream()
                 .filter(name -> LostEdits.awaitsDecision(catalog, name))
                 .toList();
-        long revision = catalog.getDatasetRevision(dataset);
-        long rowCount = 0;
-        boolean isRepetition = EditCommands.CommitEdit.createWithoutRows(catalog, dataset, key)
-                .findRevision(catalog)
-                .isPresent();
+        SortedSet<Long> ownerIds =
+                names.stream().map(BlobNames::getOwnerId).collect(Collectors.toCollection(TreeSet::new));
+        new LostEdits(catalog).checkComplete(dataset, ownerIds);
         if (applies) {
-            new LostEdits(catalog).checkComplete(dataset, names);
+            orphaned.checkCommitsKnown(names);
         }
-        List<EditSection> lostSections =
-                new EditRecovery(node, committer).restoreListedEdits(dataset, orphaned.loadFiles(names));
+        EditRecovery recovery = new EditRecovery(node, committer, dataset, request, ownerIds);
+        List<EditSection> lostSections = recovery.restoreListedEdits(orphaned.loadFiles(names));
         Optional<ApiException> missingRows =
                 new ChunkRecovery(node, orphans, committer.edits).recoverChunks(dataset, acceptsMissingRows);
-        if (applies && (isRepetition || !names.isEmpty())) {
-            revision = committer.commitEdit(
-                    dataset,
-                    key,
-                    request,
-                    latest -> EditCommitter.Plan.createDeletion(
-                            committer.findMatches(latest, dataset, EditFile.uniteDeletedIds(lostSections))));
-            rowCount = committer.countRows(node.getCatalog(), dataset, revision, false);
-            new EditRecovery(node, committer).repeatCorrections(dataset, lostSections, key, request);
-        }
-        catalogClient.submitCommand(new EditCommands.ResolveLostEdits(
-                dataset, catalog.computeDatasetKey(dataset), catalog.findEpoch().computeIdFloor()));
+        Optional<Long> revision = applies ? recovery.repeatDeletions(lostSections, key) : Optional.empty();
+        recovery.commitDecision(
+                catalog, applies ? recovery.repeatCorrections(orphaned, lostSections, key) : Optional.empty());
         if (missingRows.isPresent()) {
             throw missingRows.get();
         }
-        return new Deletion(dataset, revision, rowCount, Deletion.State.COMPLETE);
+        return new Deletion(
+                dataset,
+                revision.orElse(catalog.getDatasetRevision(dataset)),
+                revision.map(found -> committer.countRows(node.getCatalog(), dataset, found, false))
+                        .orElse(0L),
+                Deletion.State.COMPLETE);
     }
 
     public Deletion describeDeletion(String dataset, long revision) {

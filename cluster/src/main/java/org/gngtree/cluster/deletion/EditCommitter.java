@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
@@ -195,6 +196,24 @@ public final class EditCommitter {
 
         static Plan createDeletion(List<RowMatcher.LiveMatch> matches) {
             return new Plan(matches, List.of());
+        }
+
+        /**
+         * Adds {@code rowCount} rows that no listed chunk has, such as those of a lost import. The edit then counts them as pending until
+         * the orphaned files are purged.
+         */
+        Plan withUnlistedRows(long rowCount) {
+            if (rowCount <= 0) {
+                return this;
+            }
+            var rows = new EditCommands.MatchedRows("", 0, Math.clamp(rowCount, 0, Integer.MAX_VALUE), 0, 0, -1);
+            return new Plan(
+                    Stream.concat(
+                                    matches.stream(),
+                                    Stream.of(new RowMatcher.LiveMatch(
+                                            rows, IdSet.fromIds().toBytes())))
+                            .toList(),
+                    corrections);
         }
 
         long countRows() {

@@ -5,13 +5,19 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
@@ -19,22 +25,31 @@ import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.DatasetEdits;
 import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.DatasetColumns;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanedEdits;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnSelector;
+import org.gngtree.core.kernel.Hashes;
 
-/** Uses the sections of orphaned edit files after a restore or a forced recovery. See journal/edit-merging.md. */
-record EditRecovery(NodeContext node, EditCommitter committer) {
+/**
+ * One decision about orphaned edit files of {@code dataset}, after a restore or a forced recovery. See journal/edit-merging.md.
+ *
+ * @param ownerIds those of the undecided files that {@code request} has found. The decision covers no others
+ */
+record EditRecovery(
+        NodeContext node, EditCommitter committer, String dataset, ClientRequest request, SortedSet<Long> ownerIds) {
     /**
      * Writes the files of the listed edits again that the lost history has merged or rewritten, and returns the sections of the lost edits.
      * {@code orphanedFiles} also has files that were replaced or abandoned before the backup, and not yet deleted.
      */
-    List<EditSection> restoreListedEdits(String dataset, SequencedMap<String, List<EditSection>> orphanedFiles) {
+    List<EditSection> restoreListedEdits(SequencedMap<String, List<EditSection>> orphanedFiles) {
         if (orphanedFiles.isEmpty()) {
             return List.of();
         }
@@ -55,8 +70,7 @@ record EditRecovery(NodeContext node, EditCommitter committer) {
         }
         Set<Long> listedOriginIds =
                 listedSections.stream().map(EditSection::originId).collect(Collectors.toSet());
-        // An attempt commits only if no correction has since it began, so an unlisted one that began earlier has
-        // failed.
+        // An attempt commits only if no correction has since it began, so an unlisted earlier one has failed.
         long lastCorrectionId = listedSections.stream()
                 .filter(section -> section.correction() != null)
                 .mapToLong(EditSection::originId)
@@ -82,34 +96,164 @@ record EditRecovery(NodeContext node, EditCommitter committer) {
         return sectionsByEdit;
     }
 
-    /** Commits the corrections among {@code sections} as one edit. Those without values are in the column files of the lost compactions. */
-    void repeatCorrections(String dataset, List<EditSection> sections, String key, ClientRequest request) {
-        List<EditSection.Correction> lost = EditSection.listPendingCorrections(sections);
-        if (lost.isEmpty()) {
-            return;
+    /** Commits the deletions among {@code sections} as one edit. Returns the revision of the first attempt with {@code key} that did. */
+    Optional<Long> repeatDeletions(List<EditSection> sections, String key) {
+        Catalog base = node.getCatalog();
+        Optional<Long> firstRevision =
+                EditCommands.CommitEdit.createWithoutRows(base, dataset, key).findRevision(base);
+        if (ownerIds.isEmpty()) {
+            return firstRevision;
         }
-        // No key of a client has a control character.
-        committer.commitEdit(dataset, "\0corrections-" + key, request, catalog -> {
+        IdSet ids = EditFile.uniteDeletedIds(sections);
+        Function<Catalog, EditCommitter.Plan> planner = catalog -> {
+            DatasetEdits listed = catalog.requireDataset(dataset).input().edits();
+            if (isDecided(listed)) {
+                return EditCommitter.Plan.NONE;
+            }
+            IdSet liveIds = ids.subtractSet(committer.edits.loadIds(
+                    listed.edits().stream().map(Edit::fileName).toList()));
+            EditCommitter.Plan plan = EditCommitter.Plan.createDeletion(committer.findMatches(catalog, dataset, ids));
+            return plan.withUnlistedRows(liveIds.countIds() - plan.countRows());
+        };
+        long revision = committer.commitEdit(dataset, key, request, planner);
+        // An earlier or concurrent attempt may have used the key for fewer files.
+        if (!planner.apply(node.catalogClient().readLatest()).uniteIds().isEmpty()) {
+            committer.commitEdit(dataset, qualifyKey("deletions", key), request, planner);
+        }
+        return Optional.of(revision);
+    }
+
+    /**
+     * Commits the corrections among {@code sections} as one edit, and returns the owner id of its file. Those without values are in the
+     * column files of the lost compactions.
+     */
+    Optional<Long> repeatCorrections(OrphanedEdits orphaned, List<EditSection> sections, String key) {
+        List<EditSection> lostSections = sections.stream()
+                .filter(section -> section.correction() != null)
+                .toList();
+        List<EditSection.Correction> lost = EditSection.listPendingCorrections(lostSections);
+        if (lost.isEmpty()) {
+            return Optional.empty();
+        }
+        long revision = committer.commitEdit(dataset, qualifyKey("corrections", key), request, catalog -> {
             Dataset current = catalog.requireDataset(dataset);
-            Set<ColumnSelector> columns =
-                    Set.copyOf(DatasetColumns.listColumns(current.getSchema().attributeColumns()));
+            if (isDecided(current.input().edits())) {
+                return EditCommitter.Plan.NONE;
+            }
             List<Chunk> chunks = SnapshotChunks.selectRetained(current).listChunks();
-            // The restored schema lacks the columns that the lost imports have added.
-            List<EditSection.Correction> corrections = lost.stream()
-                    .map(correction -> {
-                        SortedMap<String, AttributeColumn> values = new TreeMap<>(correction.values());
-                        values.entrySet()
-                                .removeIf(value -> !columns.contains(new ColumnSelector(
-                                        value.getKey(), value.getValue().type())));
-                        return new EditSection.Correction(correction.pendingIds(), values).restrictTo(chunks);
-                    })
-                    .filter(correction -> !correction.values().isEmpty())
-                    .toList();
+            List<EditSection> applied = loadAppliedCorrections(orphaned, catalog);
+            List<EditSection.Correction> corrections = new ArrayList<>();
+            for (int index = 0; index < lost.size(); index++) {
+                long originId = lostSections.get(index).originId();
+                corrections.addAll(omitOverwrittenValues(
+                        selectListedValues(current, lost.get(index)).restrictTo(chunks),
+                        applied.stream()
+                                .filter(section -> section.originId() > originId)
+                                .toList()));
+            }
+            corrections.removeIf(correction ->
+                    correction.values().isEmpty() || correction.pendingIds().isEmpty());
             IdSet ids = IdSet.uniteSets(
                     corrections.stream().map(EditSection.Correction::pendingIds).toList());
+            IdSet lostIds =
+                    IdSet.uniteSets(lostSections.stream().map(EditSection::ids).toList());
+            // A plan without a correction would be a deletion.
             return new EditCommitter.Plan(
-                    committer.matcher.selectLiveRows(RowSelector.fromIds(ids).selectRows(catalog, current, chunks)),
-                    corrections);
+                            committer.matcher.selectLiveRows(
+                                    RowSelector.fromIds(ids).selectRows(catalog, current, chunks)),
+                            corrections.isEmpty()
+                                    ? List.of(new EditSection.Correction(ids, new TreeMap<>()))
+                                    : corrections)
+                    .withUnlistedRows(
+                            lostIds.countIds() - lostIds.selectChunks(chunks).countIds());
         });
+        return node.getCatalog()
+                .requireDataset(dataset)
+                .input()
+                .edits()
+                .findEdit(revision)
+                .map(edit -> BlobNames.getOwnerId(edit.fileName()));
+    }
+
+    /** Records the decision. Below feature level 2 it covers all owner ids up to the highest of {@link #ownerIds}. */
+    void commitDecision(Catalog catalog, Optional<Long> repetitionOwnerId) {
+        if (ownerIds.isEmpty()) {
+            return;
+        }
+        SortedSet<Long> decidedIds = new TreeSet<>(ownerIds);
+        repetitionOwnerId.ifPresent(decidedIds::add);
+        boolean listsOwners = catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+        node.catalogClient()
+                .submitCommand(new EditCommands.ResolveLostEdits(
+                        dataset,
+                        catalog.computeDatasetKey(dataset),
+                        listsOwners ? 0 : ownerIds.last(),
+                        listsOwners ? decidedIds : null));
+    }
+
+    /** Returns whether a concurrent request has made the decision. */
+    private boolean isDecided(DatasetEdits listed) {
+        return ownerIds.stream().allMatch(listed::isDecided);
+    }
+
+    /** No key of a client has a control character. */
+    private String qualifyKey(String kind, String key) {
+        return "\0" + kind + "-" + key + "-"
+                + Long.toHexString(ownerIds.stream().reduce(0L, Hashes::combine));
+    }
+
+    /**
+     * Returns the corrections that the dataset has, with the origin ids of their first commit. For a correction that an earlier decision has
+     * repeated, only its orphaned file has that id.
+     */
+    private List<EditSection> loadAppliedCorrections(OrphanedEdits orphaned, Catalog catalog) {
+        DatasetEdits listed = catalog.requireDataset(dataset).input().edits();
+        List<EditSection> sections = listed.edits().stream()
+                .filter(edit -> edit.corrected() != null)
+                .flatMap(edit -> committer.edits.fetchSections(edit.fileName()).stream())
+                .collect(Collectors.toCollection(ArrayList::new));
+        long idFloor = catalog.findEpoch().computeIdFloor();
+        if (sections.removeIf(section -> section.originId() > idFloor && listed.isDecided(section.originId()))) {
+            sections.addAll(
+                    OrphanedEdits.selectNewestSections(orphaned.loadFiles(orphaned.listNames(BlobKind.EDIT).stream()
+                            .filter(name -> listed.isDecided(BlobNames.getOwnerId(name)))
+                            .toList())));
+        }
+        sections.removeIf(section -> section.correction() == null);
+        return sections;
+    }
+
+    /** The restored schema lacks the columns that the lost imports have added. */
+    private static EditSection.Correction selectListedValues(Dataset current, EditSection.Correction correction) {
+        List<ColumnSelector> columns =
+                DatasetColumns.listColumns(current.getSchema().attributeColumns());
+        SortedMap<String, AttributeColumn> values = new TreeMap<>(correction.values());
+        values.entrySet()
+                .removeIf(value -> !columns.contains(
+                        new ColumnSelector(value.getKey(), value.getValue().type())));
+        return new EditSection.Correction(correction.pendingIds(), values);
+    }
+
+    /** Returns {@code correction} without the values that the {@code later} sections have set. A section without values may have set any. */
+    private static List<EditSection.Correction> omitOverwrittenValues(
+            EditSection.Correction correction, List<EditSection> later) {
+        if (later.isEmpty()) {
+            return List.of(correction);
+        }
+        List<EditSection.Correction> parts = new ArrayList<>();
+        correction
+                .values()
+                .forEach((column, value) -> parts.add(new EditSection.Correction(
+                        correction
+                                .pendingIds()
+                                .subtractSet(IdSet.uniteSets(later.stream()
+                                        .map(section -> Objects.requireNonNull(section.correction())
+                                                        .values()
+                                                        .containsKey(column)
+                                                ? section.ids()
+                                                : section.findValuelessIds())
+                                        .toList())),
+                        new TreeMap<>(Map.of(column, value)))));
+        return parts;
     }
 }

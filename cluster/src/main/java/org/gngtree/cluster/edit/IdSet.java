@@ -64,7 +64,7 @@ public final class IdSet {
     }
 
     /** Returns the ids that {@code other} lacks. */
-    IdSet subtractSet(IdSet other) {
+    public IdSet subtractSet(IdSet other) {
         SortedMap<Integer, RoaringBitmap> difference = new TreeMap<>();
         for (int index = 0; index < segments.length; index++) {
             int otherIndex = Arrays.binarySearch(other.segments, segments[index]);

@@ -47,6 +47,7 @@ public final class CatalogClient {
     private final Rpc rpc;
     private final SnapshotTransfer snapshotTransfer;
     private final HistoryMarker historyMarker;
+    private volatile Runnable flushAction = () -> {};
     private final CatalogReplica replica;
     private final CatalogRelay relay;
     /** Concurrent callers share one request, so that the leader sends a large update to this node only once. */
@@ -192,7 +193,13 @@ public final class CatalogClient {
 
     /** Waits briefly until the disk names the applied revision, which proves to a {@link QuorumRead} that it is committed. */
     public void flushAppliedRevision() {
+        flushAction.run();
         historyMarker.flushHistory();
+    }
+
+    /** Has {@link #flushAppliedRevision} run {@code action}, which saves further evidence of the applied commands. */
+    public void setFlushAction(Runnable action) {
+        flushAction = action;
     }
 
     /** Returns the replica once it meets {@code condition}, for which a peer can suffice, or else the latest catalog. */

@@ -19,6 +19,7 @@ import org.gngtree.api.OrphanedRows;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
@@ -27,6 +28,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.OrphanedFiles;
+import org.jspecify.annotations.Nullable;
 
 /** Lists, reads and purges the {@link OrphanedFiles} of all nodes. Each request names the history for which it is meant. */
 public final class OrphanService implements OrphanApi {
@@ -121,8 +123,16 @@ public final class OrphanService implements OrphanApi {
     }
 
     private NodeFiles listLocalFiles(String historyId) {
-        checkHistory(node.getCatalog(), historyId);
-        return new NodeFiles(orphans.listSizes());
+        Catalog catalog = node.getCatalog();
+        checkHistory(catalog, historyId);
+        SortedMap<String, Long> sizes = orphans.listSizes();
+        return new NodeFiles(
+                sizes,
+                catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
+                        ? null
+                        : sizes.keySet().stream()
+                                .filter(store.getTentativeEdits()::isTentative)
+                                .toList());
     }
 
     private OrphanedRows readLocalRows(ReadRequest request) {
@@ -161,8 +171,17 @@ public final class OrphanService implements OrphanApi {
         }
     }
 
-    /** See {@link OrphanedFiles#listSizes}. */
-    record NodeFiles(SortedMap<String, Long> sizes) {}
+    /**
+     * See {@link OrphanedFiles#listSizes}.
+     *
+     * @param tentativeNames see {@link org.gngtree.cluster.storage.TentativeEdits}; null below feature level 2
+     */
+    record NodeFiles(
+            SortedMap<String, Long> sizes, @Nullable List<String> tentativeNames) {
+        boolean isTentative(String name) {
+            return tentativeNames != null && tentativeNames.contains(name);
+        }
+    }
 
     private record ReadRequest(String fileName, int firstRow) {}
 

@@ -3,11 +3,17 @@ package org.gngtree.cluster.orphan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
@@ -16,6 +22,8 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.membership.NodeContext;
@@ -35,6 +43,12 @@ public final class OrphanedEdits {
     private final NodeContext node;
     private final SortedMap<String, List<String>> holdersByName = new TreeMap<>();
 
+    /** The edit files of which no reachable holder has seen the commit. */
+    private final SortedSet<String> tentativeNames = new TreeSet<>();
+
+    private final Set<String> abortedNames = new HashSet<>();
+    private final List<String> silentWorkers = new ArrayList<>();
+
     /** Throws if the workers that do not reply can hold all replicas of such a file. */
     public OrphanedEdits(NodeContext node, OrphanService orphans, Catalog catalog, Dataset dataset) {
         this.node = node;
@@ -43,9 +57,9 @@ public final class OrphanedEdits {
         }
         new LostEdits(catalog).checkReported(catalog, dataset.name());
         SortedMap<String, OrphanService.NodeFiles> filesByWorker = orphans.collectFiles(catalog, catalog.listWorkers());
-        List<String> silentWorkers = catalog.listWorkers().stream()
+        catalog.listWorkers().stream()
                 .filter(worker -> !filesByWorker.containsKey(worker))
-                .toList();
+                .forEach(silentWorkers::add);
         if (LostEdits.canHoldAllReplicas(catalog, silentWorkers)) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
@@ -57,6 +71,41 @@ public final class OrphanedEdits {
                 .forEach(name -> holdersByName
                         .computeIfAbsent(name, _ -> new ArrayList<>())
                         .add(worker)));
+        catalog.listUnknownWorkers(node.settings().configuredWorkers())
+                .forEach(worker -> silentWorkers.add(worker.name()));
+        for (String name : listNames(BlobKind.EDIT)) {
+            if (wasAborted(catalog, name)) {
+                abortedNames.add(name);
+            } else if (listHolders(name).stream()
+                    .allMatch(worker ->
+                            Objects.requireNonNull(filesByWorker.get(worker)).isTentative(name))) {
+                tentativeNames.add(name);
+            }
+        }
+    }
+
+    /**
+     * Below feature level 2 no holder records a commit, so only the catalog can rule it out. An abort by the leader does not: the owner
+     * can have been open in the backup, and committed afterwards.
+     */
+    private static boolean wasAborted(Catalog catalog, String name) {
+        Import owner = catalog.imports().get(BlobNames.getOwnerId(name));
+        return catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
+                && owner != null
+                && owner.state() == Import.State.ABORTED
+                && owner.abortReason() == null;
+    }
+
+    /** Throws if a silent worker may have seen the commit of one of the edit files {@code names} that {@link #loadFiles} skips. */
+    public void checkCommitsKnown(List<String> names) {
+        Optional<String> name = names.stream().filter(tentativeNames::contains).findFirst();
+        if (name.isPresent() && !silentWorkers.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "no running worker has seen the commit of edit file " + name.get() + ", but "
+                            + silentWorkers.getFirst()
+                            + " may have; start and adopt the stopped workers, or remove them");
+        }
     }
 
     static void registerHandler(NodeContext node, BlobStore store) {
@@ -78,10 +127,11 @@ public final class OrphanedEdits {
         return holdersByName.getOrDefault(name, List.of());
     }
 
-    /** Returns the sections of each of the edit files {@code names}, the oldest file first. */
+    /** Returns the sections of each of the edit files {@code names} that was committed, the oldest file first. */
     public SequencedMap<String, List<EditSection>> loadFiles(List<String> names) {
         SequencedMap<String, List<EditSection>> sectionsByName = new LinkedHashMap<>();
         names.stream()
+                .filter(name -> !tentativeNames.contains(name) && !abortedNames.contains(name))
                 .sorted(Comparator.comparingLong(BlobNames::getOwnerId))
                 .forEach(name -> sectionsByName.put(name, loadFile(name)));
         return sectionsByName;

@@ -41,6 +41,7 @@ public final class BlobStore {
     private final Scheduler scheduler;
     private final long reservedBytes;
     private final IntactFiles intactFiles;
+    private final TentativeEdits tentativeEdits;
     private final WriteFailures writeFailures;
     private final Map<Scheduler.WorkClass, FileReadLimiter> readLimiters;
 
@@ -57,6 +58,7 @@ public final class BlobStore {
         this.scheduler = scheduler;
         this.reservedBytes = reservedBytes;
         this.intactFiles = new IntactFiles(disk);
+        this.tentativeEdits = new TentativeEdits(disk, scheduler);
         this.writeFailures = new WriteFailures(scheduler);
         this.readLimiters = Map.of(
                 Scheduler.WorkClass.DISK,
@@ -68,7 +70,9 @@ public final class BlobStore {
     /** Deletes temporary files and lists the blobs. Must finish before any other method is called. */
     public void recoverFiles() {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-            for (String name : disk.listFiles()) {
+            List<String> names = disk.listFiles();
+            tentativeEdits.loadMarkers(names);
+            for (String name : names) {
                 if (name.startsWith(TEMPORARY_PREFIX)) {
                     disk.deleteFile(name);
                 }
@@ -78,6 +82,10 @@ public final class BlobStore {
             disk.syncDirectory();
             return true;
         });
+    }
+
+    public TentativeEdits getTentativeEdits() {
+        return tentativeEdits;
     }
 
     /** Returns whether {@code blob} is present with the right size and has not failed a read. */

@@ -134,6 +134,7 @@ public final class BlobTransfer {
             if (!file.matchesBlob(blob)) {
                 throw reportCorruptSource(blob, source);
             }
+            store.getTentativeEdits().markFile(node.getCatalog(), blob.name());
             file.commitAs(blob.name());
             return true;
         }

@@ -4,8 +4,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -28,18 +33,21 @@ public final class LostEdits {
 
     private final Catalog catalog;
 
-    /** See {@link OrphanReport#lastEditOwners}. */
-    private final Map<String, Long> lastOwnersByKey = new HashMap<>();
+    /** The reported owner ids of orphaned edit files, by {@link Catalog#computeDatasetKey}. */
+    private final Map<String, Set<Long>> ownersByKey = new HashMap<>();
 
     /** Describes the workers that have not reported their orphaned files, if they can hold all replicas of one. */
     private final @Nullable String awaitedWorkers;
 
     public LostEdits(Catalog catalog) {
         this.catalog = catalog;
-        catalog.orphanReports()
-                .values()
-                .forEach(report -> report.lastEditOwners()
-                        .forEach((key, ownerId) -> lastOwnersByKey.merge(key, ownerId, Math::max)));
+        for (OrphanReport report : catalog.orphanReports().values()) {
+            Map<String, SortedSet<Long>> allOwners = Objects.requireNonNullElse(report.editOwners(), Map.of());
+            report.lastEditOwners()
+                    .forEach((key, lastOwnerId) -> ownersByKey
+                            .computeIfAbsent(key, _ -> new TreeSet<>())
+                            .addAll(allOwners.containsKey(key) ? allOwners.get(key) : Set.of(lastOwnerId)));
+        }
         awaitedWorkers = catalog.findEpoch().clusterId() == null ? null : describeAwaitedWorkers(catalog);
     }
 
@@ -76,8 +84,7 @@ public final class LostEdits {
         return BlobKind.EDIT.matchesName(name)
                 && catalog.datasets().values().stream()
                         .anyMatch(dataset -> belongsTo(catalog, dataset, name)
-                                && BlobNames.getOwnerId(name)
-                                        > dataset.input().edits().recoveredOwnerId());
+                                && !dataset.input().edits().isDecided(BlobNames.getOwnerId(name)));
     }
 
     /** Returns whether {@code name} is an edit file of {@code dataset}, or the output of one of its compactions. */
@@ -155,25 +162,30 @@ public final class LostEdits {
                         + "'; start and adopt them, or remove them");
     }
 
-    /** Throws if a worker has reported an edit file of {@code dataset} that is newer than all of {@code names} and than the last decision. */
-    public void checkComplete(String dataset, List<String> names) {
-        long knownOwnerId = names.stream()
-                .mapToLong(BlobNames::getOwnerId)
-                .max()
-                .orElse(catalog.requireDataset(dataset).input().edits().recoveredOwnerId());
-        if (lastOwnersByKey.getOrDefault(catalog.computeDatasetKey(dataset), 0L) > knownOwnerId) {
+    /** Throws if a worker has reported an undecided edit file of {@code dataset} whose owner is not among {@code seenOwnerIds}. */
+    public void checkComplete(String dataset, Set<Long> seenOwnerIds) {
+        Optional<Long> unseenId = streamUndecidedOwners(catalog, dataset)
+                .filter(ownerId -> !seenOwnerIds.contains(ownerId))
+                .findFirst();
+        if (unseenId.isPresent()) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
-                    "no running worker has the edit file of the last lost deletion of dataset '" + dataset
+                    "no running worker has the file of the lost edit " + unseenId.get() + " of dataset '" + dataset
                             + "'; start or remove the stopped workers");
         }
     }
 
     private boolean lacksDecision(Catalog current, String dataset) {
-        Dataset found = lastOwnersByKey.isEmpty() ? null : current.datasets().get(dataset);
-        return found != null
-                && lastOwnersByKey.getOrDefault(current.computeDatasetKey(dataset), 0L)
-                        > found.input().edits().recoveredOwnerId();
+        return !ownersByKey.isEmpty()
+                && streamUndecidedOwners(current, dataset).findAny().isPresent();
+    }
+
+    private Stream<Long> streamUndecidedOwners(Catalog current, String dataset) {
+        Dataset found = current.datasets().get(dataset);
+        return found == null
+                ? Stream.of()
+                : ownersByKey.getOrDefault(current.computeDatasetKey(dataset), Set.of()).stream()
+                        .filter(ownerId -> !found.input().edits().isDecided(ownerId));
     }
 
     /** The leader records no report while it awaits workers that the catalog lacks, so the catalog cannot name those. */

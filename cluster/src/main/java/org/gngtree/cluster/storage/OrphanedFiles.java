@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.Blob;
@@ -18,6 +20,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.OrphanReport;
 import org.gngtree.cluster.catalog.RowOrigin;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
@@ -92,7 +95,7 @@ public final class OrphanedFiles {
     /** Durably marks the file {@code name}, which the caller then fetches. */
     public void addMarker(String name) {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-            createMarker(FILE_PREFIX + name);
+            createMarker(disk, FILE_PREFIX + name);
             disk.syncDirectory();
             return markedNames.add(name);
         });
@@ -119,12 +122,20 @@ public final class OrphanedFiles {
 
     /** Returns null before the first update, and if the history has never changed. */
     @Nullable
-    OrphanReport createReport() {
+    OrphanReport createReport(Catalog catalog) {
         String reportedId = historyId;
         if (reportedId == null || reportedId.isEmpty()) {
             return null;
         }
         SortedMap<String, Long> sizes = listSizes();
+        SortedMap<String, SortedSet<Long>> editOwners = sizes.keySet().stream()
+                .filter(BlobKind.EDIT::matchesName)
+                .collect(Collectors.groupingBy(
+                        name -> BlobNames.findDatasetKey(name).orElseThrow(),
+                        TreeMap::new,
+                        Collectors.mapping(BlobNames::getOwnerId, Collectors.toCollection(TreeSet::new))));
+        SortedMap<String, Long> lastEditOwners = new TreeMap<>();
+        editOwners.forEach((key, ownerIds) -> lastEditOwners.put(key, ownerIds.last()));
         return new OrphanReport(
                 reportedId,
                 sizes.size(),
@@ -132,13 +143,8 @@ public final class OrphanedFiles {
                 (int) sizes.keySet().stream()
                         .filter(name -> !copiedNames.contains(name))
                         .count(),
-                sizes.keySet().stream()
-                        .filter(BlobKind.EDIT::matchesName)
-                        .collect(Collectors.toMap(
-                                name -> BlobNames.findDatasetKey(name).orElseThrow(),
-                                BlobNames::getOwnerId,
-                                Math::max,
-                                TreeMap::new)));
+                lastEditOwners,
+                catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? editOwners : null);
     }
 
     public boolean isMarked(String name) {
@@ -242,10 +248,10 @@ public final class OrphanedFiles {
 
     private boolean saveMarkers(String newHistoryId) throws IOException {
         for (String name : markedNames) {
-            createMarker(FILE_PREFIX + name);
+            createMarker(disk, FILE_PREFIX + name);
         }
         disk.syncDirectory();
-        createMarker(HISTORY_PREFIX + newHistoryId);
+        createMarker(disk, HISTORY_PREFIX + newHistoryId);
         for (String savedId : listSuffixes(disk.listFiles(), HISTORY_PREFIX)) {
             if (!savedId.equals(newHistoryId)) {
                 disk.deleteFile(HISTORY_PREFIX + savedId);
@@ -255,7 +261,7 @@ public final class OrphanedFiles {
         return true;
     }
 
-    private void createMarker(String markerName) throws IOException {
+    static void createMarker(Disk disk, String markerName) throws IOException {
         try {
             disk.createFile(markerName).close();
         } catch (FileAlreadyExistsException error) {

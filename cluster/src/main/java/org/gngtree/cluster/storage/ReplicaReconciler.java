@@ -27,6 +27,7 @@ import org.gngtree.cluster.runtime.Tasks;
 public final class ReplicaReconciler {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final int FETCH_CONCURRENCY = 2;
+    private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(2);
 
     /** A pass visits every file, so passes are spaced to take about 1% of a core at most. */
     private static final int FILES_PER_INTERVAL = 2000;
@@ -69,6 +70,11 @@ public final class ReplicaReconciler {
         // The first heartbeat must not report a full disk for lack of a measurement.
         Tasks.tryAction("Reconciling files", this::reconcileFiles);
         Tasks tasks = node.tasks();
+        node.catalogClient().setFlushAction(() -> {
+            if (store.getTentativeEdits().hasMarkers()) {
+                tasks.awaitDone(tasks.forkTask(this::removeEditMarkers), MARKER_TIMEOUT);
+            }
+        });
         tasks.repeatWhile("Reconciling files", () -> true, INTERVAL, () -> {
             reconcileFiles();
             int extraIntervalCount = assignment.assignedBlobs().size() / FILES_PER_INTERVAL;
@@ -108,6 +114,7 @@ public final class ReplicaReconciler {
             node.rpc().getTrafficMeter().retainOwners(catalog::isOwnerActive);
         }
         manifests.removeExpiredPieces();
+        removeEditMarkers();
         report = new Heartbeat(
                 node.getName(),
                 measureUsableBytes(),
@@ -117,7 +124,17 @@ public final class ReplicaReconciler {
                 fetchFailures.selectFailedNames(missingBlobs),
                 unlistedBlobs,
                 collector.getUnreleasedFileCount(),
-                orphans.createReport());
+                orphans.createReport(catalog));
+    }
+
+    private boolean removeEditMarkers() {
+        return Tasks.tryAction(
+                "Recording committed edits",
+                () -> store.getTentativeEdits()
+                        .removeMarkers(
+                                node.getCatalog(),
+                                name -> store.isIntact(name)
+                                        || store.listDamagedNames().contains(name)));
     }
 
     /** Returns 0 for a disk that has failed or is read-only, so that the leader places the missing files elsewhere. */

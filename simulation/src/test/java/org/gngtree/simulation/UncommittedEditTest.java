@@ -1,0 +1,104 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.gngtree.api.ApiException;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A decision repeats exactly the edits that were committed, and accounts for the rows that the restored catalog lacks. */
+class UncommittedEditTest {
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Client client = scenario.client;
+
+    @ParameterizedTest(name = "the restored catalog knows the attempt: {0}")
+    @ValueSource(booleans = {true, false})
+    void interruptedReplacementDeletesNoRow(boolean knowsAttempt) {
+        scenario.runWithVersion(() -> {
+            Runnable restoreEarlyLog = cluster.backUpLog();
+            scenario.deletePersons("p2");
+            interruptReplacement();
+            scenario.forceRecovery(knowsAttempt ? cluster.backUpLog() : restoreEarlyLog, List.of());
+
+            scenario.recoverDeletions(true);
+
+            scenario.checkPersons("p1", "p2");
+        });
+    }
+
+    @Test
+    void decisionWaitsForAWorkerThatMayHaveSeenTheCommit() {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            List<SimulatedNode> holders = interruptReplacement();
+            SimulatedNode stopped = cluster.listNodes(node -> node.isWorker() && !holders.contains(node))
+                    .getFirst();
+            scenario.forceRecovery(restoreLog, List.of(stopped.getName()));
+            client.sleep(Duration.ofSeconds(30));
+
+            assertThatThrownBy(
+                            () -> client.callNode(holders.getFirst(), api -> api.recoverDeletions(DATASET, true, null)))
+                    .hasMessageContaining(stopped.getName() + " may have");
+        });
+    }
+
+    @ParameterizedTest(name = "correction: {0}")
+    @ValueSource(booleans = {true, false})
+    void editedRowsOfALostImportArePendingUntilThePurge(boolean isCorrection) {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            scenario.importFile("lost.csv", 1, row -> row < 10 ? "edited" : "kept");
+            long importId = BlobNames.getOwnerId(scenario.listChunks().getLast().blobName());
+            if (isCorrection) {
+                scenario.updatePerson("edited", "corrected", null);
+            } else {
+                scenario.deletePersons("edited");
+            }
+            scenario.forceRecovery(restoreLog, List.of());
+
+            assertThat(scenario.recoverDeletions(true).deletedRowCount()).isEqualTo(isCorrection ? 0 : 10);
+
+            client.sleep(Duration.ofMinutes(3));
+            assertThat(scenario.getErasureStatus().pendingRowCount()).isEqualTo(10);
+            assertThat(scenario.getErasureStatus().blockingOrphans()).contains(importId);
+            assertThat(scenario.awaitBuild(scenario.submitBuild()).rowCount()).isEqualTo(2000);
+            scenario.purgeOrphans();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "erasure", () -> scenario.getErasureStatus().pendingRowCount() == 0 ? null : "pending");
+        });
+    }
+
+    /** Stops the coordinators once the edit file of an import that replaces p1 is on a worker, and returns its holders. */
+    private List<SimulatedNode> interruptReplacement() {
+        long importId = scenario.uploadFile("enrolment", 50, 1, "person");
+        Predicate<SimulatedNode> holdsAttempt = node -> node.getMachine().getDisk().getFiles().keySet().stream()
+                .anyMatch(name -> BlobNames.isBlobName(name)
+                        && BlobKind.EDIT.matchesName(name)
+                        && BlobNames.getOwnerId(name) > importId);
+        client.startTask(() -> assertThatThrownBy(
+                        () -> client.callNode(cluster.getNode("coordinator-0"), api -> api.commitImport(importId, 1)))
+                .isInstanceOf(ApiException.class));
+        while (cluster.listNodes(holdsAttempt).isEmpty()) {
+            client.sleep(Duration.ofNanos(100_000));
+        }
+        cluster.listNodes(node -> !node.isWorker())
+                .forEach(node -> node.getMachine().cutPower());
+        client.sleep(Duration.ofSeconds(5));
+        assertThat(cluster.getCommittedCatalog().requireImport(importId).state())
+                .isEqualTo(Import.State.OPEN);
+        return cluster.listNodes(holdsAttempt);
+    }
+}
