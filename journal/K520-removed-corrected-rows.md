@@ -1,28 +1,26 @@
-# K520: removed rows return without their correction
+# K520: removed rows returned without their correction
 
-**Status.** Open. It is the remainder of [K460](corrections.md#a-restored-catalog-k460).
+**Found by** a simulation of [K460](corrections.md#a-restored-catalog-k460), whose remainder it is.
 
 **Symptom.** A worker stops. Rows of one of its chunks are corrected, their file is removed, and the last version with them is retired. The catalog is then restored
-from before the removal. After `recover-deletions`, the rows are served with their old values, even with `--apply`, and even if the backup lists the correction.
-That contradicts `DELETED_ROWS`. G25 holds, because a removal is an ordinary commit, which a restore loses.
-
-| After the correction (simulated) | `--apply` | `--discard` |
-|---|---|---|
-| The file is removed | Old values | Old values |
-| All rows of the chunk are deleted | No rows | Old values, or no rows if the leader finds the chunk lost before the worker reports it |
-
-With no stopped worker, the chunk of the removed file is lost, and its reads fail.
+from before the removal. After `recover-deletions`, the rows were served with their old values, even with `--apply`. The same happened if the rows were deleted instead, and that was discarded.
 
 **Cause.** The edit file is rewritten without the values once no chunk needs them, so that they do not outlive their rows. The chunk has no successor that could have them.
 
-**Why it stays.** No file has the new values, so the rows can only be withheld.
+**Fix.** No file has the new values, so the rows can only be withheld. The rewritten edit file still has their ids. The decision looks for live rows among those whose
+chunk is intact but older than the correction, and which no successor with that correction spans.
+
+- If the lost history has deleted them, they are deleted again, even with `--discard`. They were erased.
+- Otherwise the decision fails with 409 and names them, and the dataset stays undecided. `--accept-missing-rows` deletes them.
 
 | Option | Verdict |
 |---|---|
-| Delete the rows whose values are gone | No import restores a deleted row, whereas a removed file may be imported again. It would also delete rows whose successor was merely destroyed |
-| Refuse `--apply` | Leaves only `--discard`, which serves the deleted rows too |
-| Record removals as edits | Right for `--apply`, but needs another kind of section and its own recovery. Not built |
+| Delete them unasked | Their successor may merely be on a stopped worker |
+| Refuse `--apply`, with no way on | Leaves only `--discard`, which serves the deleted rows too |
+| Record removals as edits | Would spare the question, but needs another kind of section and its own recovery, and does not help with files of 0.5.0 |
 
-**Workaround.** After a restore, remove the files again that were removed since the backup, and build. Or correct the rows again.
+**Cost.** The rows count as deleted, not as removed. Their chunks are checksummed during the decision.
 
-**Test.** `LostDeletionTest.rowsOfARemovedFileDoNotReturnWithTheirOldValues`.
+**Remainder.** A chunk that is lost at the decision is not examined, because a deletion must read its rows. If a copy of it appears later, the old values return.
+
+**Tests.** `LostDeletionTest.rowsOfARemovedFileDoNotReturnWithTheirOldValues` and `deletedRowsWhoseCorrectionIsErasedDoNotReturn`.

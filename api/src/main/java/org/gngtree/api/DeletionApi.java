@@ -26,7 +26,7 @@ public interface DeletionApi {
      * {@code POST /v1/datasets/{name}/recover-deletions?apply=B&accept_missing_rows=B}: decides about the deletions and updates that a restore or a forced recovery has lost, after
      * which the dataset answers again. It repeats them if {@code apply} is true, and otherwise keeps the rows and values that are not erased.
      *
-     * @param acceptMissingRows whether to drop the rows of a lost chunk that its orphaned successors lack. Otherwise they cause a conflict
+     * @param acceptMissingRows whether to drop the rows that no file has with their latest values. Otherwise they cause a conflict
      */
     Deletion recoverDeletions(
             String dataset, boolean apply, boolean acceptMissingRows, @Nullable String idempotencyKey);

@@ -156,7 +156,7 @@ final class DatasetCommands {
             @ArgGroup(multiplicity = "1") RecoveryChoice choice,
             @Option(
                             names = "--accept-missing-rows",
-                            description = "Drop the rows of a lost chunk that no orphaned file has, for good.")
+                            description = "Drop the rows that no file has with their latest values, for good.")
                     boolean acceptsMissingRows,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {

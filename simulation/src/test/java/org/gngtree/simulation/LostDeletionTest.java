@@ -31,7 +31,6 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a catalog from before a deletion or a compaction. */
 class LostDeletionTest {
@@ -399,24 +398,32 @@ class LostDeletionTest {
         });
     }
 
-    @Test
-    void appliedDeletionHidesTheRowsWhoseCorrectionIsErased() {
-        assertThat(readPersonAfterRestore(() -> scenario.deletePersons(CORRECTED_PERSON)))
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deletedRowsWhoseCorrectionIsErasedDoNotReturn(boolean applies) {
+        assertThat(readPersonAfterRestore(
+                        () -> scenario.deletePersons(CORRECTED_PERSON), () -> scenario.recoverDeletions(applies)))
                 .isEmpty();
     }
 
-    @Test
-    @ExpectedToFail("K520: the rows of a removed file return without their correction")
-    void rowsOfARemovedFileDoNotReturnWithTheirOldValues() {
-        assertThat(readPersonAfterRestore(() -> scenario.removeFile(2)))
-                .isIn(Optional.empty(), Optional.of(CORRECTED_PERSON));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rowsOfARemovedFileDoNotReturnWithTheirOldValues(boolean applies) {
+        assertThat(readPersonAfterRestore(() -> scenario.removeFile(2), () -> {
+                    assertThatThrownBy(() -> scenario.recoverDeletions(applies))
+                            .hasMessageContaining("200 rows of dataset 'persons' with ids from 2000 to 2199");
+                    assertThatThrownBy(this::countHits).hasMessageContaining("recover-deletions");
+                    client.callWithRetries("accept", api -> api.recoverDeletions(DATASET, applies, true, "accept"));
+                    client.sleep(Duration.ofSeconds(3));
+                }))
+                .isEmpty();
     }
 
     /**
      * Corrects the rows of file 2 while a worker with their chunk is stopped, runs {@code removeRows}, and restores the catalog once no file
-     * has the new value. Returns the person of one of those rows, or empty if it does not exist.
+     * has the new value. Runs {@code decide}, and returns the person of one of those rows, or empty if it does not exist.
      */
-    private Optional<Object> readPersonAfterRestore(Runnable removeRows) {
+    private Optional<Object> readPersonAfterRestore(Runnable removeRows, Runnable decide) {
         AtomicReference<Optional<StoredRow>> row = new AtomicReference<>();
         scenario.scripted.runUnchecked(() -> {
             scenario.importFile("kept.csv", 10, _ -> "other");
@@ -436,7 +443,7 @@ class LostDeletionTest {
                     () -> scenario.findFiles(List.of(CORRECTED_PERSON)).isEmpty() ? null : "pending");
             scenario.forceRecovery(restoreLog, List.of());
 
-            scenario.recoverDeletions(true);
+            decide.run();
 
             row.set(client.tryWithRetries("row", ErrorCode.NOT_FOUND, api -> api.getRow(DATASET, chunk.firstId())));
         });

@@ -2,6 +2,7 @@ package org.gngtree.cluster.deletion;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -13,7 +14,9 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
+import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
+import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.erasure.ChunkRecovery;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
@@ -68,12 +71,28 @@ public final class DeletionService {
             orphaned.checkCommitsKnown(names);
         }
         EditRecovery recovery = new EditRecovery(node, committer, dataset, request, ownerIds);
-        List<EditSection> lostSections = recovery.restoreListedEdits(orphaned.loadFiles(names));
-        Optional<ApiException> missingRows =
-                new ChunkRecovery(node, orphans, committer.edits).recoverChunks(dataset, acceptsMissingRows);
-        Optional<Long> revision = applies ? recovery.repeatDeletions(lostSections, key) : Optional.empty();
-        recovery.commitDecision(
-                catalog, applies ? recovery.repeatCorrections(orphaned, lostSections, key) : Optional.empty());
+        SequencedMap<String, List<EditSection>> files = orphaned.loadFiles(names);
+        List<EditSection> lostSections = recovery.restoreListedEdits(files);
+        ChunkRecovery chunks = new ChunkRecovery(node, orphans, committer.edits);
+        IdSet deletedIds = EditFile.uniteDeletedIds(lostSections);
+        recovery.deleteStaleRows(
+                chunks.findStaleIds(
+                        catalogClient.readLatest().requireDataset(dataset),
+                        orphaned,
+                        OrphanedEdits.selectNewestSections(files),
+                        applies ? deletedIds : IdSet.fromIds()),
+                acceptsMissingRows ? null : deletedIds,
+                key);
+        Optional<ApiException> missingRows = chunks.recoverChunks(dataset, acceptsMissingRows);
+        Optional<Long> revision;
+        try {
+            revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();
+            recovery.commitDecision(
+                    catalog, applies ? recovery.repeatCorrections(orphaned, lostSections, key) : Optional.empty());
+        } catch (ApiException error) {
+            // An edit cannot read the rows of a lost chunk.
+            throw missingRows.orElse(error);
+        }
         if (missingRows.isPresent()) {
             throw missingRows.get();
         }

@@ -29,7 +29,6 @@ import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
@@ -37,6 +36,7 @@ import org.gngtree.cluster.orphan.OrphanedEdits;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.kernel.Hashes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One decision about orphaned edit files of {@code dataset}, after a restore or a forced recovery. See journal/edit-merging.md.
@@ -96,15 +96,41 @@ record EditRecovery(
         return sectionsByEdit;
     }
 
-    /** Commits the deletions among {@code sections} as one edit. Returns the revision of the first attempt with {@code key} that did. */
-    Optional<Long> repeatDeletions(List<EditSection> sections, String key) {
+    /**
+     * Deletes the live rows among {@code staleIds}, whose corrected values are erased, so that their old ones do not return. Throws instead
+     * if one of them is not among {@code deletableIds}, which is null if all are.
+     */
+    void deleteStaleRows(IdSet staleIds, @Nullable IdSet deletableIds, String key) {
+        if (staleIds.isEmpty()) {
+            return;
+        }
+        Function<Catalog, EditCommitter.Plan> planner =
+                catalog -> EditCommitter.Plan.createDeletion(committer.findMatches(catalog, dataset, staleIds));
+        IdSet liveIds = planner.apply(node.getCatalog()).uniteIds();
+        IdSet refusedIds = liveIds.subtractSet(Objects.requireNonNullElse(deletableIds, liveIds));
+        if (!refusedIds.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "no reachable file has the corrected values of " + refusedIds.countIds() + " rows of dataset '"
+                            + dataset
+                            + "' with ids from " + refusedIds.getMinId() + " to " + refusedIds.getMaxId()
+                            + "; start and adopt all workers or, if their file was removed since the backup, delete them by repeating the"
+                            + " request with --accept-missing-rows (accept_missing_rows=true)");
+        }
+        if (!liveIds.isEmpty()) {
+            committer.commitEdit(dataset, qualifyKey("stale-rows", key), request, planner);
+        }
+    }
+
+    /** Deletes {@code ids} in one edit. Returns the revision of the first attempt with {@code key} that did. */
+    Optional<Long> repeatDeletions(IdSet ids, String key) {
         Catalog base = node.getCatalog();
         Optional<Long> firstRevision =
                 EditCommands.CommitEdit.createWithoutRows(base, dataset, key).findRevision(base);
         if (ownerIds.isEmpty()) {
             return firstRevision;
         }
-        IdSet ids = EditFile.uniteDeletedIds(sections);
+
         Function<Catalog, EditCommitter.Plan> planner = catalog -> {
             DatasetEdits listed = catalog.requireDataset(dataset).input().edits();
             if (isDecided(listed)) {

@@ -1,7 +1,7 @@
 package org.gngtree.cluster.erasure;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,9 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -27,17 +24,19 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.InputReaders;
+import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
+import org.gngtree.cluster.erasure.ChunkSuccessors.Gap;
+import org.gngtree.cluster.erasure.ChunkSuccessors.Range;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.orphan.OrphanedEdits;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.InputCheck;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +61,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             Catalog catalog = node.catalogClient().readLatest();
             Dataset dataset = catalog.requireDataset(name);
             OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
-            List<Successor> successors = listSuccessors(orphaned);
+            ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
             if (successors.isEmpty()) {
                 return Optional.empty();
             }
@@ -73,14 +72,14 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             dataset.input().files().stream()
                     .flatMap(file -> file.chunks().stream())
                     .forEach(chunk -> {
-                        Collection<Range> ranges = selectRanges(successors, chunk);
+                        Collection<Range> ranges = successors.selectRanges(chunk);
                         if (ranges.stream()
                                 .anyMatch(range -> lacksCorrection(
-                                        dataset, chunk, range.successor.foldedRevision, valuelessIdsByName))) {
+                                        dataset, chunk, range.successor().foldedRevision(), valuelessIdsByName))) {
                             foldedChunks.add(chunk);
                         }
                         if (!ranges.isEmpty()) {
-                            gapsByChunk.put(chunk, listGaps(chunk, ranges, deletedIds));
+                            gapsByChunk.put(chunk, successors.listGaps(chunk, deletedIds));
                         }
                     });
             gapsByChunk.values().removeIf(List::isEmpty);
@@ -100,7 +99,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                     .limit(ChunkReplacer.countBatchChunks(catalog))
                     .map(chunk -> fillGaps(
                             catalog,
-                            createTask(chunk, findSources(orphaned, successors, chunk)),
+                            createTask(chunk, successors.findSources(chunk)),
                             incompleteChunks.contains(chunk) ? List.of() : gapsByChunk.getOrDefault(chunk, List.of())))
                     .toList();
             if (tasks.isEmpty()) {
@@ -114,17 +113,51 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                         + "' from the orphaned files; repeat the request");
     }
 
+    /**
+     * Returns the ids, other than {@code ignoredIds}, whose intact chunk has values that one of the corrections in {@code sections} has
+     * replaced, although neither that section nor a successor has the new ones. See journal/K520-removed-corrected-rows.md.
+     */
+    public IdSet findStaleIds(Dataset dataset, OrphanedEdits orphaned, List<EditSection> sections, IdSet ignoredIds) {
+        ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
+        List<Chunk> chunks = SnapshotChunks.selectRetained(dataset).listChunks();
+        Map<Chunk, IdSet> idsByChunk = new LinkedHashMap<>();
+        for (EditSection section : sections) {
+            IdSet valuelessIds = section.findValuelessIds().subtractSet(ignoredIds);
+            for (Chunk chunk : valuelessIds.isEmpty() ? List.<Chunk>of() : chunks) {
+                long[] ids = valuelessIds.listIds(chunk.firstId(), chunk.getLastId());
+                if (ids.length > 0 && predatesCorrection(chunk, section)) {
+                    Collection<Range> ranges = successors.selectRanges(chunk);
+                    IdSet staleIds = IdSet.fromIds(Arrays.stream(ids)
+                            .filter(id ->
+                                    ranges.stream().noneMatch(range -> range.hasCorrection(id, section.revision())))
+                            .toArray());
+                    idsByChunk.merge(chunk, staleIds, (first, second) -> IdSet.uniteSets(List.of(first, second)));
+                }
+            }
+        }
+        idsByChunk.values().removeIf(IdSet::isEmpty);
+        selectLostChunks(List.copyOf(idsByChunk.keySet())).forEach(idsByChunk::remove);
+        return IdSet.uniteSets(List.copyOf(idsByChunk.values()));
+    }
+
+    /** Only a chunk with a column file states its folded revision. */
+    private static boolean predatesCorrection(Chunk chunk, EditSection section) {
+        return chunk.labelBlobName() == null
+                ? BlobNames.getOwnerId(chunk.blobName()) < section.originId()
+                : chunk.findFoldedRevision() < section.revision();
+    }
+
     /** Returns a task for each of {@code lostChunks} of which an orphaned successor or a known deletion accounts for every id. */
     List<ChunkReplacer.Task> planTasks(Catalog catalog, Dataset dataset, List<Chunk> lostChunks) {
         OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
         IdSet deletedIds = loadDeletedIds(orphaned, dataset);
-        List<Successor> successors = listSuccessors(orphaned);
+        ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
         List<ChunkReplacer.Task> tasks = new ArrayList<>();
         for (Chunk chunk : lostChunks) {
-            Collection<Range> ranges = selectRanges(successors, chunk);
-            List<Gap> gaps = listGaps(chunk, ranges, deletedIds);
+            Collection<Range> ranges = successors.selectRanges(chunk);
+            List<Gap> gaps = successors.listGaps(chunk, deletedIds);
             if (gaps.isEmpty()) {
-                tasks.add(createTask(chunk, findSources(orphaned, successors, chunk)));
+                tasks.add(createTask(chunk, successors.findSources(chunk)));
             } else if (!ranges.isEmpty()) {
                 LOG.warn(describeGaps(dataset.name(), chunk, gaps));
             }
@@ -132,23 +165,12 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
         return tasks;
     }
 
-    /** Returns the id ranges of {@code chunk} that none of the ascending {@code ranges} spans, unless all their ids are deleted. */
-    private static List<Gap> listGaps(Chunk chunk, Collection<Range> ranges, IdSet deletedIds) {
-        List<Gap> gaps = new ArrayList<>();
-        long nextId = chunk.firstId();
-        for (Range range : ranges) {
-            gaps.add(new Gap(nextId, range.firstId - 1));
-            nextId = range.lastId + 1;
-        }
-        gaps.add(new Gap(nextId, chunk.getLastId()));
-        gaps.removeIf(gap -> deletedIds.containsRange(gap.firstId, gap.lastId));
-        return gaps;
-    }
-
     private static String describeGaps(String dataset, Chunk chunk, List<Gap> gaps) {
         return "input file " + chunk.blobName() + " of dataset '" + dataset
                 + "' is lost, and its orphaned successors lack the ids "
-                + gaps.stream().map(gap -> gap.firstId + " to " + gap.lastId).collect(Collectors.joining(", "))
+                + gaps.stream()
+                        .map(gap -> gap.firstId() + " to " + gap.lastId())
+                        .collect(Collectors.joining(", "))
                 + "; start and adopt all workers or, if these rows were removed since the backup, repeat 'gngtree dataset recover-deletions "
                 + dataset + "' with --accept-missing-rows (accept_missing_rows=true)";
     }
@@ -219,77 +241,8 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 task.erasable(),
                 Stream.concat(
                                 task.sources().stream(),
-                                gaps.stream().map(gap -> listed.withUsedIds(gap.firstId, gap.lastId)))
+                                gaps.stream().map(gap -> listed.withUsedIds(gap.firstId(), gap.lastId())))
                         .sorted(Comparator.comparingLong(ChunkRewriter.Source::firstUsedId))
                         .toList());
     }
-
-    /** Returns the orphaned chunks, the newest first. */
-    private static List<Successor> listSuccessors(OrphanedEdits orphaned) {
-        Function<String, List<Number>> keyFunction =
-                name -> List.of(BlobNames.getOwnerId(name), BlobNames.getIndex(name));
-        Map<List<Number>, String> columnNames = orphaned.listNames(BlobKind.LABELS).stream()
-                .collect(Collectors.toMap(keyFunction, name -> name, (first, _) -> first));
-        return orphaned.listNames(BlobKind.CHUNK).stream()
-                .map(name -> new Successor(
-                        name,
-                        columnNames.get(keyFunction.apply(name)),
-                        BlobNames.getOwnerId(name),
-                        BlobNames.getFirstId(name),
-                        BlobNames.getLastId(name),
-                        BlobNames.getFoldedRevision(name)))
-                .sorted(Comparator.comparingLong(Successor::ownerId).reversed())
-                .toList();
-    }
-
-    /** Takes each id of {@code chunk} from the first of {@code successors} that spans it. Several do if the lost history has split the chunk. */
-    private static Collection<Range> selectRanges(List<Successor> successors, Chunk chunk) {
-        BitSet missingOffsets = new BitSet();
-        missingOffsets.set(0, Math.toIntExact(chunk.getLastId() - chunk.firstId() + 1));
-        SortedMap<Integer, Range> ranges = new TreeMap<>();
-        long ownerId = BlobNames.getOwnerId(chunk.blobName());
-        for (Successor successor : successors) {
-            // An older file can have rows and values that were erased since.
-            if (successor.ownerId <= ownerId) {
-                break;
-            }
-            int start = Math.clamp(successor.firstId - chunk.firstId(), 0, missingOffsets.length());
-            int end = Math.clamp(successor.lastId + 1 - chunk.firstId(), start, missingOffsets.length());
-            // An interrupted compaction can lack its column file.
-            if (successor.columnName != null || (chunk.labelBlobName() == null && successor.foldedRevision == 0)) {
-                for (int first = missingOffsets.nextSetBit(start);
-                        first >= 0 && first < end;
-                        first = missingOffsets.nextSetBit(first)) {
-                    int next = Math.min(end, missingOffsets.nextClearBit(first));
-                    missingOffsets.clear(first, next);
-                    ranges.put(first, new Range(successor, chunk.firstId() + first, chunk.firstId() + next - 1));
-                }
-            }
-        }
-        return ranges.values();
-    }
-
-    private List<ChunkRewriter.Source> findSources(OrphanedEdits orphaned, List<Successor> successors, Chunk chunk) {
-        return selectRanges(successors, chunk).stream()
-                .map(range -> new ChunkRewriter.Source(
-                        describeFile(orphaned, range.successor.name),
-                        range.successor.columnName == null ? null : describeFile(orphaned, range.successor.columnName),
-                        range.successor.firstId,
-                        null,
-                        range.firstId,
-                        range.lastId))
-                .toList();
-    }
-
-    private Blob describeFile(OrphanedEdits orphaned, String name) {
-        return ChunkRewriter.describeFile(node, name, orphaned.listHolders(name));
-    }
-
-    /** An orphaned row file, its column file, and what their names state. */
-    private record Successor(
-            String name, @Nullable String columnName, long ownerId, long firstId, long lastId, long foldedRevision) {}
-
-    private record Range(Successor successor, long firstId, long lastId) {}
-
-    private record Gap(long firstId, long lastId) {}
 }

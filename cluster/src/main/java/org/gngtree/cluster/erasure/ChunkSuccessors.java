@@ -1,0 +1,126 @@
+package org.gngtree.cluster.erasure;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.edit.IdSet;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.orphan.OrphanedEdits;
+import org.jspecify.annotations.Nullable;
+
+/** The orphaned chunks that the lost compactions, merges and splits of one dataset have written. Immutable. */
+final class ChunkSuccessors {
+    private final NodeContext node;
+    private final OrphanedEdits orphaned;
+    private final List<Successor> successors;
+
+    ChunkSuccessors(NodeContext node, OrphanedEdits orphaned) {
+        this.node = node;
+        this.orphaned = orphaned;
+        successors = listSuccessors(orphaned);
+    }
+
+    boolean isEmpty() {
+        return successors.isEmpty();
+    }
+
+    /** Returns the id ranges of {@code chunk} that no successor spans, unless all their ids are deleted. */
+    List<Gap> listGaps(Chunk chunk, IdSet deletedIds) {
+        List<Gap> gaps = new ArrayList<>();
+        long nextId = chunk.firstId();
+        for (Range range : selectRanges(chunk)) {
+            gaps.add(new Gap(nextId, range.firstId - 1));
+            nextId = range.lastId + 1;
+        }
+        gaps.add(new Gap(nextId, chunk.getLastId()));
+        gaps.removeIf(gap -> deletedIds.containsRange(gap.firstId, gap.lastId));
+        return gaps;
+    }
+
+    /** Returns the orphaned chunks, the newest first. */
+    private static List<Successor> listSuccessors(OrphanedEdits orphaned) {
+        Function<String, List<Number>> keyFunction =
+                name -> List.of(BlobNames.getOwnerId(name), BlobNames.getIndex(name));
+        Map<List<Number>, String> columnNames = orphaned.listNames(BlobKind.LABELS).stream()
+                .collect(Collectors.toMap(keyFunction, name -> name, (first, _) -> first));
+        return orphaned.listNames(BlobKind.CHUNK).stream()
+                .map(name -> new Successor(
+                        name,
+                        columnNames.get(keyFunction.apply(name)),
+                        BlobNames.getOwnerId(name),
+                        BlobNames.getFirstId(name),
+                        BlobNames.getLastId(name),
+                        BlobNames.getFoldedRevision(name)))
+                .sorted(Comparator.comparingLong(Successor::ownerId).reversed())
+                .toList();
+    }
+
+    /** Takes each id of {@code chunk} from the newest successor that spans it. Several do if the lost history has split the chunk. */
+    Collection<Range> selectRanges(Chunk chunk) {
+        BitSet missingOffsets = new BitSet();
+        missingOffsets.set(0, Math.toIntExact(chunk.getLastId() - chunk.firstId() + 1));
+        SortedMap<Integer, Range> ranges = new TreeMap<>();
+        long ownerId = BlobNames.getOwnerId(chunk.blobName());
+        for (Successor successor : successors) {
+            // An older file can have rows and values that were erased since.
+            if (successor.ownerId <= ownerId) {
+                break;
+            }
+            int start = Math.clamp(successor.firstId - chunk.firstId(), 0, missingOffsets.length());
+            int end = Math.clamp(successor.lastId + 1 - chunk.firstId(), start, missingOffsets.length());
+            // An interrupted compaction can lack its column file.
+            if (successor.columnName != null || (chunk.labelBlobName() == null && successor.foldedRevision == 0)) {
+                for (int first = missingOffsets.nextSetBit(start);
+                        first >= 0 && first < end;
+                        first = missingOffsets.nextSetBit(first)) {
+                    int next = Math.min(end, missingOffsets.nextClearBit(first));
+                    missingOffsets.clear(first, next);
+                    ranges.put(first, new Range(successor, chunk.firstId() + first, chunk.firstId() + next - 1));
+                }
+            }
+        }
+        return ranges.values();
+    }
+
+    List<ChunkRewriter.Source> findSources(Chunk chunk) {
+        return selectRanges(chunk).stream()
+                .map(range -> new ChunkRewriter.Source(
+                        describeFile(range.successor.name),
+                        range.successor.columnName == null ? null : describeFile(range.successor.columnName),
+                        range.successor.firstId,
+                        null,
+                        range.firstId,
+                        range.lastId))
+                .toList();
+    }
+
+    private Blob describeFile(String name) {
+        return ChunkRewriter.describeFile(node, name, orphaned.listHolders(name));
+    }
+
+    /** An orphaned row file, its column file, and what their names state. */
+    record Successor(
+            String name, @Nullable String columnName, long ownerId, long firstId, long lastId, long foldedRevision) {}
+
+    record Range(Successor successor, long firstId, long lastId) {
+        /** A successor without a column file has no value that a correction could replace. */
+        boolean hasCorrection(long id, long revision) {
+            return firstId <= id
+                    && id <= lastId
+                    && (successor.columnName == null || successor.foldedRevision >= revision);
+        }
+    }
+
+    record Gap(long firstId, long lastId) {}
+}
