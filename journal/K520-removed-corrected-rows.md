@@ -13,6 +13,9 @@ chunk is intact but older than the correction, and which no successor with that 
 - If the lost history has deleted them, they are deleted again, even with `--discard`. They were erased.
 - Otherwise the decision fails with 409 and names them, and the dataset stays undecided. `--accept-missing-rows` deletes them.
 
+The first version examined only intact chunks. `RestoreModelTest` then found a lost merged chunk that was assembled from its pieces, one of which predated an erased correction.
+Such ids now count as a [gap](K732-split-chunk-loses-rows.md), from the first to the last of them in that piece.
+
 | Option | Verdict |
 |---|---|
 | Delete them unasked | Their successor may merely be on a stopped worker |
@@ -21,6 +24,6 @@ chunk is intact but older than the correction, and which no successor with that 
 
 **Cost.** The rows count as deleted, not as removed. Their chunks are checksummed during the decision.
 
-**Remainder.** A chunk that is lost at the decision is not examined, because a deletion must read its rows. If a copy of it appears later, the old values return.
+**Remainder.** A chunk without a successor that is lost at the decision is not examined, because a deletion must read its rows. If a copy of it appears later, the old values return.
 
-**Tests.** `LostDeletionTest.rowsOfARemovedFileDoNotReturnWithTheirOldValues` and `deletedRowsWhoseCorrectionIsErasedDoNotReturn`.
+**Tests.** `LostDeletionTest.rowsOfARemovedFileDoNotReturnWithTheirOldValues` and `deletedRowsWhoseCorrectionIsErasedDoNotReturn`, and `ChangedWorkersRestoreTest.pieceWithErasedOldValuesCountsAsMissing`.

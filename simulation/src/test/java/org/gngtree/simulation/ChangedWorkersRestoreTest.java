@@ -15,6 +15,7 @@ import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Filter;
 import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -185,6 +186,31 @@ class ChangedWorkersRestoreTest {
         });
     }
 
+    /** A stopped worker has kept the piece of the removed file, and no file has the correction of its rows. */
+    @Test
+    void pieceWithErasedOldValuesCountsAsMissing() {
+        runWithSplitChunk((restoreLog, _) -> {
+            Chunk piece =
+                    SnapshotChunks.selectRetained(cluster.getCommittedCatalog().requireDataset(DATASET))
+                            .listChunks()
+                            .stream()
+                            .filter(chunk -> chunk.firstId() == 400)
+                            .findFirst()
+                            .orElseThrow();
+            List<String> addedWorkers = addWorkers(1);
+            piece.listBlobNames().forEach(name -> copyFile(name, addedWorkers));
+            scenario.updatePerson("p4", "erased person", null);
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "erasure",
+                    () -> scenario.findFiles(List.of("erased person")).isEmpty() ? null : "pending");
+            scenario.forceRecovery(restoreLog, List.of());
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true)).hasMessageContaining("lack the ids 400 to 499");
+        });
+    }
+
     /** Backs up a merged chunk, splits it by removing file 5, and passes the restore and the last piece once the chunk is deleted. */
     private void runWithSplitChunk(BiConsumer<Runnable, Chunk> checks) {
         scenario.setChunkRowCount(FILE_ROW_COUNT / 4).scripted.runUnchecked(() -> {
@@ -244,10 +270,17 @@ class ChangedWorkersRestoreTest {
     /** Stops all nodes, and leaves the file {@code name} only on {@code workers}. */
     private void moveFile(String name, List<String> workers) {
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        copyFile(name, workers);
+        cluster.listNodes(node -> !workers.contains(node.getName()))
+                .forEach(node -> node.getMachine().getDisk().destroyFile(name));
+    }
+
+    /** Stops {@code workers}, and gives them the file {@code name}. */
+    private void copyFile(String name, List<String> workers) {
         var file =
                 listHolders(name).getFirst().getMachine().getDisk().copyFiles().get(name);
-        scenario.destroyFile(name);
         for (String worker : workers) {
+            cluster.getNode(worker).getMachine().cutPower();
             var disk = cluster.getNode(worker).getMachine().getDisk();
             var files = disk.copyFiles();
             files.put(name, file);

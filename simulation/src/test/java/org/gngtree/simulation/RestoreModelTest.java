@@ -120,17 +120,22 @@ class RestoreModelTest {
         }
     }
 
-    /** Workers keep their caches unless they are late. Until those run, each request is refused or right. */
+    /** In half of the cases the workers keep running, and so keep their caches. Until the late ones run, each request is refused or right. */
     private void restoreCatalog(Runnable restoreLog) {
         List<SimulatedNode> lateWorkers =
                 cluster.listNodes(node -> addedWorkers.contains(node.getName()) && random.drawChance(0.8));
         lateWorkers.forEach(node -> node.getMachine().cutPower());
         List<SimulatedNode> coordinators = cluster.listNodes(node -> !node.isWorker());
         coordinators.forEach(node -> node.getMachine().cutPower());
+        if (random.drawChance(0.5)) {
+            cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        } else {
+            // The file monitor would take the deletions that are still due for those of the restored catalog's files.
+            client.sleep(Duration.ofSeconds(70));
+        }
         restoreLog.run();
         cluster.getLogGroup().forceRecovery();
-        client.sleep(Duration.ofSeconds(10));
-        coordinators.forEach(cluster::startNode);
+        cluster.listNodes(node -> !lateWorkers.contains(node)).forEach(cluster::startNode);
         scenario.scripted.adoptCluster();
         client.sleep(Duration.ofSeconds(random.nextInt(10, 180)));
 

@@ -65,7 +65,8 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             if (successors.isEmpty()) {
                 return Optional.empty();
             }
-            IdSet deletedIds = loadDeletedIds(orphaned, dataset);
+            List<EditSection> sections = loadSections(orphaned);
+            IdSet deletedIds = loadDeletedIds(sections, dataset);
             Map<String, IdSet> valuelessIdsByName = new HashMap<>();
             Set<Chunk> foldedChunks = new LinkedHashSet<>();
             Map<Chunk, List<Gap>> gapsByChunk = new LinkedHashMap<>();
@@ -79,7 +80,10 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                             foldedChunks.add(chunk);
                         }
                         if (!ranges.isEmpty()) {
-                            gapsByChunk.put(chunk, successors.listGaps(chunk, deletedIds));
+                            gapsByChunk.put(
+                                    chunk,
+                                    ChunkSuccessors.listGaps(
+                                            chunk, successors.selectCurrentRanges(chunk, sections), deletedIds));
                         }
                     });
             gapsByChunk.values().removeIf(List::isEmpty);
@@ -97,10 +101,17 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                             foldedChunks.stream(), incompleteChunks.stream().filter(_ -> acceptsMissingRows))
                     .distinct()
                     .limit(ChunkReplacer.countBatchChunks(catalog))
-                    .map(chunk -> fillGaps(
-                            catalog,
-                            createTask(chunk, successors.findSources(chunk)),
-                            incompleteChunks.contains(chunk) ? List.of() : gapsByChunk.getOrDefault(chunk, List.of())))
+                    .map(chunk -> {
+                        if (incompleteChunks.contains(chunk)) {
+                            return createTask(
+                                    chunk, successors.findSources(successors.selectCurrentRanges(chunk, sections)));
+                        }
+                        Collection<Range> ranges = successors.selectRanges(chunk);
+                        return fillGaps(
+                                catalog,
+                                createTask(chunk, successors.findSources(ranges)),
+                                ChunkSuccessors.listGaps(chunk, ranges, deletedIds));
+                    })
                     .toList();
             if (tasks.isEmpty()) {
                 return refusal;
@@ -128,8 +139,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 if (ids.length > 0 && predatesCorrection(chunk, section)) {
                     Collection<Range> ranges = successors.selectRanges(chunk);
                     IdSet staleIds = IdSet.fromIds(Arrays.stream(ids)
-                            .filter(id ->
-                                    ranges.stream().noneMatch(range -> range.hasCorrection(id, section.revision())))
+                            .filter(id -> ranges.stream().noneMatch(range -> range.hasCorrection(id, section)))
                             .toArray());
                     idsByChunk.merge(chunk, staleIds, (first, second) -> IdSet.uniteSets(List.of(first, second)));
                 }
@@ -140,24 +150,26 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
         return IdSet.uniteSets(List.copyOf(idsByChunk.values()));
     }
 
-    /** Only a chunk with a column file states its folded revision. */
     private static boolean predatesCorrection(Chunk chunk, EditSection section) {
-        return chunk.labelBlobName() == null
-                ? BlobNames.getOwnerId(chunk.blobName()) < section.originId()
-                : chunk.findFoldedRevision() < section.revision();
+        return ChunkSuccessors.predatesCorrection(
+                BlobNames.getOwnerId(chunk.blobName()),
+                chunk.labelBlobName() != null,
+                chunk.findFoldedRevision(),
+                section);
     }
 
     /** Returns a task for each of {@code lostChunks} of which an orphaned successor or a known deletion accounts for every id. */
     List<ChunkReplacer.Task> planTasks(Catalog catalog, Dataset dataset, List<Chunk> lostChunks) {
         OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
-        IdSet deletedIds = loadDeletedIds(orphaned, dataset);
+        List<EditSection> sections = loadSections(orphaned);
+        IdSet deletedIds = loadDeletedIds(sections, dataset);
         ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
         List<ChunkReplacer.Task> tasks = new ArrayList<>();
         for (Chunk chunk : lostChunks) {
-            Collection<Range> ranges = successors.selectRanges(chunk);
-            List<Gap> gaps = successors.listGaps(chunk, deletedIds);
+            List<Range> ranges = successors.selectCurrentRanges(chunk, sections);
+            List<Gap> gaps = ChunkSuccessors.listGaps(chunk, ranges, deletedIds);
             if (gaps.isEmpty()) {
-                tasks.add(createTask(chunk, successors.findSources(chunk)));
+                tasks.add(createTask(chunk, successors.findSources(ranges)));
             } else if (!ranges.isEmpty()) {
                 LOG.warn(describeGaps(dataset.name(), chunk, gaps));
             }
@@ -217,10 +229,13 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 .toList());
     }
 
-    private IdSet loadDeletedIds(OrphanedEdits orphaned, Dataset dataset) {
+    private static List<EditSection> loadSections(OrphanedEdits orphaned) {
+        return OrphanedEdits.selectNewestSections(orphaned.loadFiles(orphaned.listNames(BlobKind.EDIT)));
+    }
+
+    private IdSet loadDeletedIds(List<EditSection> orphanedSections, Dataset dataset) {
         return IdSet.uniteSets(List.of(
-                EditFile.uniteDeletedIds(
-                        OrphanedEdits.selectNewestSections(orphaned.loadFiles(orphaned.listNames(BlobKind.EDIT)))),
+                EditFile.uniteDeletedIds(orphanedSections),
                 edits.loadIds(dataset.input().edits().edits().stream()
                         .map(Edit::fileName)
                         .toList())));

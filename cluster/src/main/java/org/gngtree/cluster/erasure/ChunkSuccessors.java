@@ -1,10 +1,12 @@
 package org.gngtree.cluster.erasure;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,6 +16,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanedEdits;
@@ -35,11 +38,11 @@ final class ChunkSuccessors {
         return successors.isEmpty();
     }
 
-    /** Returns the id ranges of {@code chunk} that no successor spans, unless all their ids are deleted. */
-    List<Gap> listGaps(Chunk chunk, IdSet deletedIds) {
+    /** Returns the id ranges of {@code chunk} that none of the ascending {@code ranges} spans, unless all their ids are deleted. */
+    static List<Gap> listGaps(Chunk chunk, Collection<Range> ranges, IdSet deletedIds) {
         List<Gap> gaps = new ArrayList<>();
         long nextId = chunk.firstId();
-        for (Range range : selectRanges(chunk)) {
+        for (Range range : ranges) {
             gaps.add(new Gap(nextId, range.firstId - 1));
             nextId = range.lastId + 1;
         }
@@ -93,8 +96,36 @@ final class ChunkSuccessors {
         return ranges.values();
     }
 
-    List<ChunkRewriter.Source> findSources(Chunk chunk) {
-        return selectRanges(chunk).stream()
+    /**
+     * Like {@link #selectRanges}, but omits from each range the span of the ids whose successor predates one of {@code sections} that has
+     * lost their new values.
+     */
+    List<Range> selectCurrentRanges(Chunk chunk, List<EditSection> sections) {
+        List<Range> ranges = new ArrayList<>();
+        for (Range range : selectRanges(chunk)) {
+            LongSummaryStatistics staleIds = sections.stream()
+                    .filter(range.successor::predatesCorrection)
+                    .flatMapToLong(
+                            section -> Arrays.stream(section.findValuelessIds().listIds(range.firstId, range.lastId)))
+                    .summaryStatistics();
+            if (staleIds.getCount() == 0) {
+                ranges.add(range);
+            } else {
+                ranges.add(new Range(range.successor, range.firstId, staleIds.getMin() - 1));
+                ranges.add(new Range(range.successor, staleIds.getMax() + 1, range.lastId));
+            }
+        }
+        ranges.removeIf(range -> range.firstId > range.lastId);
+        return ranges;
+    }
+
+    /** Returns whether the chunk of {@code ownerId} lacks the correction {@code section}. Only one with a column file states its folded revision. */
+    static boolean predatesCorrection(long ownerId, boolean hasColumnFile, long foldedRevision, EditSection section) {
+        return hasColumnFile ? foldedRevision < section.revision() : ownerId < section.originId();
+    }
+
+    List<ChunkRewriter.Source> findSources(Collection<Range> ranges) {
+        return ranges.stream()
                 .map(range -> new ChunkRewriter.Source(
                         describeFile(range.successor.name),
                         range.successor.columnName == null ? null : describeFile(range.successor.columnName),
@@ -111,14 +142,15 @@ final class ChunkSuccessors {
 
     /** An orphaned row file, its column file, and what their names state. */
     record Successor(
-            String name, @Nullable String columnName, long ownerId, long firstId, long lastId, long foldedRevision) {}
+            String name, @Nullable String columnName, long ownerId, long firstId, long lastId, long foldedRevision) {
+        boolean predatesCorrection(EditSection section) {
+            return ChunkSuccessors.predatesCorrection(ownerId, columnName != null, foldedRevision, section);
+        }
+    }
 
     record Range(Successor successor, long firstId, long lastId) {
-        /** A successor without a column file has no value that a correction could replace. */
-        boolean hasCorrection(long id, long revision) {
-            return firstId <= id
-                    && id <= lastId
-                    && (successor.columnName == null || successor.foldedRevision >= revision);
+        boolean hasCorrection(long id, EditSection section) {
+            return firstId <= id && id <= lastId && !successor.predatesCorrection(section);
         }
     }
 

@@ -75,7 +75,7 @@ public final class LostEdits {
     /** Returns whether {@code catalog} has the report of some worker for its history. */
     public static boolean hasWorkerReport(Catalog catalog) {
         return catalog.listWorkers().stream()
-                .map(catalog.orphanReports()::get)
+                .map(worker -> catalog.orphanReports().get(worker))
                 .anyMatch(report -> report != null && report.historyId().equals(catalog.findHistoryId()));
     }
 
