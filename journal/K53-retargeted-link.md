@@ -16,7 +16,11 @@ paths. A digest now fails if its file was modified meanwhile.
 format, and the targets of content-addressed stores have none.
 
 **Cost.** One `openat` per directory level and MiB, and the worker needs read permission on those directories. The revision of a linked file is longer.
-A `load` request without `revision` is confined too, but can still combine two files.
+
+**A load without `revision`** could still combine two files, up to 0.5.0. Each chunk now records the revision that its worker has read, with the link's target
+below the allowed directory, and the commit refuses two revisions of one location. Having one worker fix the revision first would have missed a repeated
+request. The record needs feature level 2, and lasts while the import is open. Workers of which only some see a link must be sent a `revision`.
+`DirectLoadIT.loadsWithoutARevisionDoNotCombineTwoTargetsOfALink` tests it.
 
 **Tests.** In `SharedDirectoryTest`: `linkThatReplacesACheckedNameIsNotFollowed`, `retargetedLinkStillReadsTheCheckedFile`,
 `revisionIdentifiesTheTargetOfALink` and `digestOfAModifiedFileFails`.

@@ -22,6 +22,7 @@ import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The workers check the files of a {@code load} request that no command has inspected. */
 class DirectLoadIT extends ImportFixture {
@@ -118,6 +119,41 @@ class DirectLoadIT extends ImportFixture {
         Path path = writeFile("1.csv", formatRows(0, 3));
 
         assertThatThrownBy(() -> loadFiles(2, 0, path)).hasMessageContaining("row_count");
+    }
+
+    /** The first load stores the first chunk, and the second one the rest. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1.csv", "2.csv"})
+    void loadsWithoutARevisionDoNotCombineTwoTargetsOfALink(String secondTarget) throws IOException {
+        try (GngTreeClient client = createClient()) {
+            ImportSession session = client.beginImport(dataset, new ImportRequest(2, 1), null);
+            int rowCount = session.maxChunkRowCount() + 1;
+            String rows = "0.5,0.25\n".repeat(rowCount);
+            Path first = writeFile("1.csv", rows);
+            Files.setLastModifiedTime(writeFile("2.csv", rows.replace("0.5", "1.5")), Files.getLastModifiedTime(first));
+            String link = setLink("current.csv", "1.csv").toString();
+            IntConsumer loadRows = count -> client.loadFiles(
+                    session.id(),
+                    new LoadRequest(
+                            List.of(new LoadRequest.SourceFile(link, link, null, count)),
+                            null,
+                            null,
+                            null,
+                            null,
+                            null,
+                            null));
+            // The excess row makes the load fail after its first chunk.
+            assertThatThrownBy(() -> loadRows.accept(rowCount + 1)).hasMessageContaining("truncated");
+            setLink("current.csv", secondTarget);
+            loadRows.accept(rowCount);
+
+            if (secondTarget.equals("1.csv")) {
+                assertThat(client.commitImport(session.id(), 2).rowCount()).isEqualTo(rowCount);
+            } else {
+                assertThatThrownBy(() -> client.commitImport(session.id(), 2))
+                        .hasMessageContaining("has changed while it was loaded");
+            }
+        }
     }
 
     private long loadFiles(int dimension, long rowCount, Path... paths) {

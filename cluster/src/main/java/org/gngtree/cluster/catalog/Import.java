@@ -272,7 +272,8 @@ public record Import(
             String digest,
 
             @Nullable Integer absentIdCount,
-            @Nullable Boolean omitsLabels) {}
+            @Nullable Boolean omitsLabels,
+            @Nullable SourceRevision sourceRevision) {}
 
     /** The fingerprints of the files by name, and the options of {@link FileAdmission}. The last two are null up to catalog format 5. */
     public record SourceFiles(

@@ -154,7 +154,8 @@ public final class ImportCommands {
                         chunk.fileName(),
                         chunk.digest(),
                         chunk.absentIdCount(),
-                        chunk.omitsLabels());
+                        chunk.omitsLabels(),
+                        chunk.sourceRevision());
                 Import.Part previous = openImport.selectParts(part.blobName()).get(part.index());
                 if (previous == null) {
                     openImport = openImport.withPart(part);
@@ -255,6 +256,7 @@ public final class ImportCommands {
                 return 0;
             }
             checkColumns(openImport);
+            SourceRevision.checkChunks(openImport);
             boolean isChecked = Boolean.TRUE.equals(checksChunks);
             if (isChecked) {
                 checkReplicas(catalog, openImport);

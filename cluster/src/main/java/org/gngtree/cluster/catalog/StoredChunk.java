@@ -1,6 +1,7 @@
 package org.gngtree.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +17,33 @@ public record StoredChunk(
         @Nullable String fileName,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String digest,
         @Nullable Integer absentIdCount,
-        @Nullable Boolean omitsLabels) {
+        @Nullable Boolean omitsLabels,
+        @SinceLevel(FeatureLevels.LEVEL_2) @Nullable SourceRevision sourceRevision) {
+    /** Creates a chunk without a source revision. */
+    public StoredChunk(
+            int index,
+            int rowCount,
+            Blob blob,
+            @Nullable String fileName,
+            @Nullable String digest,
+            @Nullable Integer absentIdCount,
+            @Nullable Boolean omitsLabels) {
+        this(index, rowCount, blob, fileName, digest, absentIdCount, omitsLabels, null);
+    }
+
     public StoredChunk(int index, int rowCount, Blob blob) {
         this(index, rowCount, blob, null, null, null, null);
     }
 
     public StoredChunk withFileName(@Nullable String newFileName) {
-        return new StoredChunk(index, rowCount, blob, newFileName, digest, absentIdCount, omitsLabels);
+        return new StoredChunk(index, rowCount, blob, newFileName, digest, absentIdCount, omitsLabels, sourceRevision);
     }
 
     public StoredChunk withDigest(@Nullable String newDigest) {
-        return new StoredChunk(index, rowCount, blob, fileName, newDigest, absentIdCount, omitsLabels);
+        return new StoredChunk(index, rowCount, blob, fileName, newDigest, absentIdCount, omitsLabels, sourceRevision);
+    }
+
+    public StoredChunk withSourceRevision(@Nullable SourceRevision newRevision) {
+        return new StoredChunk(index, rowCount, blob, fileName, digest, absentIdCount, omitsLabels, newRevision);
     }
 }

@@ -18,10 +18,12 @@ import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.SequenceDigest;
+import org.gngtree.cluster.catalog.SourceRevision;
 import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.column.ColumnEncoder;
 import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.column.ColumnUpload;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
@@ -245,7 +247,7 @@ public final class FileLoader {
                                     + chunk.attributes().stream()
                                             .mapToLong(AttributeColumn::countBytes)
                                             .sum()));
-            storeChunk(task, schema, index, chunk, rowCount);
+            storeChunk(task, cursor.getFile(), index, chunk, rowCount);
         }
     }
 
@@ -273,7 +275,15 @@ public final class FileLoader {
         return encoder.buildColumns();
     }
 
-    private void storeChunk(Task task, DatasetSchema schema, int index, FileChunks.Chunk chunk, int rowCount) {
+    /** Each task opens its file anew, so without the client's revision only the commit can tell that all have read the same one. */
+    private @Nullable SourceRevision findSourceRevision(Task task, InputFile input) {
+        return task.file().revision() == null && node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                ? new SourceRevision(task.file().location(), input.getPortableRevision())
+                : null;
+    }
+
+    private void storeChunk(Task task, VectorFile source, int index, FileChunks.Chunk chunk, int rowCount) {
+        DatasetSchema schema = source.getSchema();
         List<StoredChunk> stored = new ArrayList<>();
         if (!chunk.labels().isEmpty() || !chunk.attributes().isEmpty()) {
             ColumnSet columns =
@@ -291,6 +301,7 @@ public final class FileLoader {
         stored.add(chunkWriter
                 .storeChunk(target, chunk::values)
                 .withFileName(task.file().name())
+                .withSourceRevision(findSourceRevision(task, source.input()))
                 .withDigest(chunkWriter.digestRows(target, chunk.values())));
         node.catalogClient()
                 .submitCommand(task.clientRequest().wrapCommand(new ImportCommands.AddChunks(task.importId(), stored)));

@@ -19,6 +19,11 @@ public interface InputFile {
     /** Returns a text that changes with the contents: the size, the modification time or entity tag, and the target of links. */
     String getRevision();
 
+    /** Like {@link #getRevision}, but equal on all workers, wherever they mount the file. */
+    default String getPortableRevision() {
+        return getRevision();
+    }
+
     /** Returns whether this is the file whose {@link #getRevision} was {@code revision}, possibly on another machine. */
     default boolean hasRevision(String revision) {
         return getRevision().equals(revision);

@@ -123,6 +123,13 @@ public final class SharedDirectory {
             return revision.formatText();
         }
 
+        @Override
+        public String getPortableRevision() {
+            String relativePath = target.getRelativePath().toString();
+            return new LocalRevision(revision.attributes(), path.endsWith(relativePath) ? "" : relativePath)
+                    .formatText();
+        }
+
         /** Another machine can have the directory at another real path, or a file server that hides its links. */
         @Override
         public boolean hasRevision(String text) {
