@@ -2,6 +2,7 @@ package org.gngtree.cluster.erasure;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.DatasetInput;
 import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.MergeCommands;
@@ -43,6 +45,9 @@ final class Compactor {
     /** The chunks whose last attempt has failed. */
     private final Map<String, Backoff> backoffs = new ConcurrentHashMap<>();
 
+    /** By dataset, the last input without an oversized chunk. Checking one takes a lookup per chunk. */
+    private final Map<String, DatasetInput> checkedInputs = new HashMap<>();
+
     /** {@code isUnrestorable} accepts the name of a chunk that has no replica, and of which the row files lack rows. */
     Compactor(NodeContext node, Leadership leadership, ChunkRecovery recovery, Predicate<String> isUnrestorable) {
         this.node = node;
@@ -57,6 +62,7 @@ final class Compactor {
 
     /** Compacts each dataset until nothing is left, or a batch makes no progress. */
     void compactDatasets() {
+        checkedInputs.keySet().retainAll(leadership.getCatalog().datasets().keySet());
         backoffs.keySet().removeIf(name -> !leadership.getCatalog().blobs().containsKey(name));
         for (String name : leadership.getCatalog().datasets().keySet()) {
             Tasks.tryAction("Compacting " + name, () -> {
@@ -85,10 +91,13 @@ final class Compactor {
     }
 
     /** Splits oversized chunks without applying an edit, so no retained version prevents it. See {@link ColumnSizes}. */
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of a catalog keep their identity.
     private boolean splitBatch(String name) {
         Catalog catalog = leadership.getCatalog();
         Dataset dataset = catalog.requireDataset(name);
-        if (!ColumnSizes.canSplitChunks(catalog) || new InputReaders(catalog, dataset).forbidsReplacement()) {
+        if (checkedInputs.get(name) == dataset.input()
+                || !ColumnSizes.canSplitChunks(catalog)
+                || new InputReaders(catalog, dataset).forbidsReplacement()) {
             return false;
         }
         List<ChunkReplacer.Task> tasks = new ArrayList<>();
@@ -110,6 +119,9 @@ final class Compactor {
                 InputReaders.ErasableChunk unedited = new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT);
                 tasks.add(new ChunkReplacer.Task(unedited, List.of(ChunkRewriter.Source.fromChunk(catalog, unedited))));
             }
+        }
+        if (tasks.isEmpty() && backoffs.isEmpty()) {
+            checkedInputs.put(name, dataset.input());
         }
         return replacer.replaceChunks(dataset, tasks, false);
     }
