@@ -68,7 +68,11 @@ class UndecidedDatasetTest {
     @Test
     void buildOfTheBackupWaitsForTheDecision() {
         scenario.runWithVersion(() -> {
-            long buildId = scenario.submitBuild();
+            long buildId = client.callNode(
+                            client.drawNode(), api -> api.submitBuild(DATASET, new BuildRequest(1L, 3, 16), null))
+                    .id();
+            assertThat(cluster.getCommittedCatalog().requireBuild(buildId).version())
+                    .isNull();
             loseCorrection(cluster.backUpLog());
             client.sleep(Duration.ofMinutes(5));
 

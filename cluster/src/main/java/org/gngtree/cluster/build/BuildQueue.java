@@ -145,7 +145,7 @@ public final class BuildQueue {
 
     /** Returns whether an uncommitted build waits because its dataset may have {@link LostEdits}, and shows that. */
     private boolean awaitsDecision(Build build) {
-        Catalog catalog = leadership.getCatalog();
+        Catalog catalog = leadership.getRecoveredCatalog();
         Optional<String> reason = new LostEdits(catalog)
                 .findRefusal(catalog, build.specification().dataset())
                 .filter(_ -> build.version() == null)

@@ -58,7 +58,7 @@ public final class DeletionService {
     public Deletion recoverDeletions(
             String dataset, boolean applies, boolean acceptsMissingRows, String key, ClientRequest request) {
         catalogClient.readLatest();
-        LostEdits.awaitReports(node, dataset, LostEdits::new);
+        LostEdits.awaitReports(node, node::getCatalog, LostEdits::new, dataset);
         Catalog catalog = node.getCatalog();
         OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, catalog.requireDataset(dataset));
         List<String> names = orphaned.listNames(BlobKind.EDIT).stream()

@@ -207,7 +207,7 @@ record EditRecovery(
             return;
         }
         SortedSet<Long> decidedIds = new TreeSet<>(ownerIds);
-        repetitionOwnerId.ifPresent(decidedIds::add);
+        repetitionOwnerId.ifPresent(ownerId -> decidedIds.add(ownerId));
         boolean listsOwners = catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
         node.catalogClient()
                 .submitCommand(new EditCommands.ResolveLostEdits(
@@ -225,7 +225,7 @@ record EditRecovery(
     /** No key of a client has a control character. */
     private String qualifyKey(String kind, String key) {
         return "\0" + kind + "-" + key + "-"
-                + Long.toHexString(ownerIds.stream().reduce(0L, Hashes::combine));
+                + Long.toHexString(ownerIds.stream().mapToLong(Long::longValue).reduce(0, Hashes::combine));
     }
 
     /**

@@ -60,7 +60,7 @@ public final class EditMerger {
     }
 
     public void mergeDatasets() {
-        Catalog catalog = leadership.getCatalog();
+        Catalog catalog = leadership.getRecoveredCatalog();
         Map<Candidate, Long> previous = firstNanoTimes;
         firstNanoTimes = new HashMap<>();
         Predicate<Candidate> isDue = candidate -> node.tasks()

@@ -77,7 +77,7 @@ final class Compactor {
 
     /** A new chunk would hide the orphaned successor of the old one, which can be the only file with a correction. */
     private boolean isDecided(String name) {
-        Catalog catalog = leadership.getCatalog();
+        Catalog catalog = leadership.getRecoveredCatalog();
         return new LostEdits(catalog).isReadable(catalog, name);
     }
 

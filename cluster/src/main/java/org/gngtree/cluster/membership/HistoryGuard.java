@@ -103,10 +103,15 @@ final class HistoryGuard {
 
     /** Returns once a command may be appended, or throws. */
     void admitCommand() {
-        beginEpoch(firstEpoch);
+        beginFirstEpoch();
         memberCheck.join();
         checkHistoryIntact();
         checkConfirmed();
+    }
+
+    /** Returns once the catalog records the recovery that has created this leader's cluster, or throws. */
+    void beginFirstEpoch() {
+        beginEpoch(firstEpoch);
     }
 
     private void checkConfirmed() {

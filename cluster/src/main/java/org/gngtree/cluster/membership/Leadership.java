@@ -157,6 +157,12 @@ public final class Leadership {
         return result;
     }
 
+    /** Like {@link #getCatalog}, but never returns a restored catalog from before its {@link BeginEpoch}, which shows no lost edits. */
+    public Catalog getRecoveredCatalog() {
+        historyGuard.beginFirstEpoch();
+        return getCatalog();
+    }
+
     /** Records the heartbeat of a request, and returns the catalog changes that its sender lacks. */
     public LeaderMethods.SyncReply handleSync(LeaderMethods.SyncRequest request) {
         Heartbeat heartbeat = request.heartbeat();

@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OpenImport;
+import org.gngtree.cluster.build.BuildAdmission;
 import org.gngtree.cluster.build.BuildQueue;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.build.ManifestRebuilder;
@@ -101,7 +102,10 @@ final class Coordinator {
         registerLeaderHandler(LeaderMethods.SYNC, Leadership::handleSync);
         registerLeaderHandler(LeaderMethods.CONFIRM_RECEIPT, Leadership::confirmReceipt);
         registerLeaderHandler(LeaderMethods.REGISTER, Leadership::registerNode);
-        registerLeaderHandler(LeaderMethods.SUBMIT, Leadership::appendCommand);
+        registerLeaderHandler(
+                LeaderMethods.SUBMIT,
+                (leadership, command) -> BuildAdmission.findRefusal(node, leadership, command)
+                        .orElseGet(() -> leadership.appendCommand(command)));
         registerLeaderHandler(LeaderMethods.REMOVE_NODE, Leadership::removeNode);
         registerLeaderHandler(LeaderMethods.ADD_VOTER, Leadership::addVoter);
         registerLeaderHandler(

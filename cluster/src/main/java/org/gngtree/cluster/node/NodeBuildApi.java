@@ -14,7 +14,6 @@ import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
-import org.gngtree.cluster.storage.LostEdits;
 import org.jspecify.annotations.Nullable;
 
 /** A node's implementation of {@link BuildApi}. */
@@ -36,7 +35,7 @@ final class NodeBuildApi implements BuildApi {
     @Override
     public BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey) {
         BuildCommands.checkRequest(request);
-        LostEdits.checkDecided(node, dataset);
+
         String key = writes.resolveKey(idempotencyKey);
         BuildCommands.SubmitBuild command = BuildCommands.SubmitBuild.fromRequest(
                 key, dataset, request, node.scheduler().getEpochMillis());

@@ -55,7 +55,7 @@ public final class CatalogReader {
     /** Applies {@code lookup} to the replica, or to the latest catalog if the replica is out of date or the lookup fails. */
     public <T> T lookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
         checkForPause();
-        LostEdits.awaitReports(node, dataset, this::getLostEdits);
+        LostEdits.awaitReports(node, node::getCatalog, this::getLostEdits, dataset);
         lease.awaitValidity();
         update.join();
         Catalog catalog =

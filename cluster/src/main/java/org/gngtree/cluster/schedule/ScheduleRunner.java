@@ -41,7 +41,7 @@ public final class ScheduleRunner {
 
     /** Brings every schedule up to the clock. */
     public void advanceSchedules() {
-        Catalog catalog = leadership.getCatalog();
+        Catalog catalog = leadership.getRecoveredCatalog();
         List<Dataset> datasets = catalog.datasets().values().stream()
                 .filter(dataset -> dataset.schedule() != null)
                 .toList();

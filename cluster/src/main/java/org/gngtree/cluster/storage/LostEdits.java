@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -51,23 +52,14 @@ public final class LostEdits {
         awaitedWorkers = catalog.findEpoch().clusterId() == null ? null : describeAwaitedWorkers(catalog);
     }
 
-    /** Throws unless the latest catalog lets a request use the values of {@code dataset}. Waits briefly for the reports of workers. */
-    public static void checkDecided(NodeContext node, String dataset) {
-        if (node.identity().findRecoveredId() != null) {
-            node.catalogClient().readLatest();
-            awaitReports(node, dataset, LostEdits::new);
-        }
-        Catalog catalog = node.getCatalog();
-        new LostEdits(catalog).checkReadable(catalog, dataset);
-    }
-
     /** Waits for at most {@link #REPORT_TIMEOUT} until no further report of a worker can show a lost edit of {@code dataset}. */
-    public static void awaitReports(NodeContext node, String dataset, Function<Catalog, LostEdits> factory) {
+    public static void awaitReports(
+            NodeContext node, Supplier<Catalog> supplier, Function<Catalog, LostEdits> factory, String dataset) {
         long startNanoTime = node.scheduler().getNanoTime();
-        for (Catalog catalog = node.getCatalog();
+        for (Catalog catalog = supplier.get();
                 factory.apply(catalog).awaitsReports(catalog, dataset)
                         && !node.tasks().hasElapsed(startNanoTime, REPORT_TIMEOUT);
-                catalog = node.getCatalog()) {
+                catalog = supplier.get()) {
             node.tasks().sleep(REPORT_POLL_INTERVAL);
         }
     }
