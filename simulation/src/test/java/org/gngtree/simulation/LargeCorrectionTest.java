@@ -8,16 +8,20 @@ import static org.gngtree.simulation.DeletionScenario.DIMENSION;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corrections that give a chunk more attribute bytes than an import could. A chunk holds 300 rows here, and so 300 kB of corrected values. */
 class LargeCorrectionTest {
     private static final int CHUNK_ROW_COUNT = 300;
+    private static final int MERGED_ROW_COUNT = 70 + 64 * 3;
     private static final String PERSON = "p".repeat(1000);
 
     private DeletionScenario scenario;
@@ -47,26 +51,33 @@ class LargeCorrectionTest {
     @Test
     void buildWaitsUntilTheChunkOfMergedFilesIsSplit() {
         createScenario(FeatureLevels.SUPPORTED);
-        scenario.setChunkRowCount(4);
         scenario.scripted.runUnchecked(() -> {
-            IntStream.range(0, 64).forEach(index -> scenario.importFile("file-" + index, 1, _ -> "old"));
-            scenario.scripted.convergence.waitUntilResolved(
-                    "merge", () -> scenario.listChunks().size() == 1 ? null : "pending");
+            importMergedFiles();
             scenario.buildVersion();
             enlargeRows();
 
             scenario.buildVersion();
 
             assertThat(scenario.listChunks()).hasSizeGreaterThan(1);
+            assertThat(scenario.setChunkRowCount(70).sendFile("long", 0, 1).rowCount())
+                    .isEqualTo(MERGED_ROW_COUNT);
+            assertThat(scenario.setChunkRowCount(3).sendFile("file-0", 70, 1).rowCount())
+                    .isEqualTo(MERGED_ROW_COUNT);
+            scenario.removeFile(30);
             checkFoldedValues();
         });
     }
 
-    @Test
-    void restoredCatalogFindsThePartsOfASplitChunk() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredCatalogFindsThePartsOfASplitChunk(boolean mergesFiles) {
         createScenario(FeatureLevels.SUPPORTED);
         scenario.scripted.runUnchecked(() -> {
-            scenario.importFile("base.csv", 2, _ -> "old");
+            if (mergesFiles) {
+                importMergedFiles();
+            } else {
+                scenario.importFile("base.csv", 2, _ -> "old");
+            }
             scenario.buildVersion();
             Runnable restoreLog = scenario.cluster.backUpLog();
             enlargeRows();
@@ -80,8 +91,35 @@ class LargeCorrectionTest {
             assertThat(scenario.client
                             .callWithRetries("query", api -> api.runQuery(DATASET, query))
                             .ids())
-                    .hasSize(600);
+                    .hasSize(mergesFiles ? MERGED_ROW_COUNT : 600);
             scenario.verifyVersions();
+        });
+    }
+
+    /** With the limits of production, one chunk without columns holds all files, and the long one alone exceeds a chunk with columns. */
+    @Test
+    void mergedFileWithoutColumnsIsSplitIntoSeveralChunks() {
+        scenario = new DeletionScenario(new ScriptedCluster(3, 3));
+        scenario.scripted.runUnchecked(() -> {
+            IntStream.range(0, 64)
+                    .forEach(index -> scenario.importPlainFile("file-" + index, index == 30 ? 34_000 : 2));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "merge", () -> scenario.listChunks().size() == 1 ? null : "pending");
+            scenario.addRows(1, _ -> "other");
+            scenario.sendFile("attributes.csv", 0, 1);
+            List<ImportedFile> files = listFiles();
+
+            scenario.backfillPerson(PERSON);
+            scenario.awaitErasure();
+
+            assertThat(scenario.listChunks()).allMatch(chunk -> chunk.rowCount() <= 32_000 && !chunk.hasEdits());
+            assertThat(listFiles()).isEqualTo(files);
+            for (long id : new long[] {0, 60, 34_059, 34_125}) {
+                assertThat(scenario.client
+                                .callWithRetries("row", api -> api.getRow(DATASET, id))
+                                .attributes())
+                        .containsEntry("person", PERSON);
+            }
         });
     }
 
@@ -114,6 +152,18 @@ class LargeCorrectionTest {
                             .updatedRowCount())
                     .isEqualTo(CHUNK_ROW_COUNT);
         });
+    }
+
+    private void importMergedFiles() {
+        scenario.setChunkRowCount(70).importFile("long", 1, _ -> "old");
+        IntStream.range(0, 64)
+                .forEach(index -> scenario.setChunkRowCount(3).importFile("file-" + index, 1, _ -> "old"));
+        scenario.scripted.convergence.waitUntilResolved(
+                "merge", () -> scenario.listChunks().size() <= 2 ? null : "pending");
+    }
+
+    private List<ImportedFile> listFiles() {
+        return scenario.client.callWithRetries("files", api -> api.listFiles(DATASET));
     }
 
     /** Each of the two corrections is within the limit. */

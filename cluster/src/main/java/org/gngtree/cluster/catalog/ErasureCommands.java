@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,8 +35,8 @@ public final class ErasureCommands {
      *
      * @param successor null if no row remains
      * @param blobs the files of {@code successor}
-     * @param rowCounts the rows of {@code successor} in each imported file of {@code replaced}
-     * @param laterSuccessors the further parts of a chunk that is split, whose files are in {@code blobs} too; null for none, and for merged files
+     * @param rowCounts the rows of all successors in each imported file of {@code replaced}
+     * @param laterSuccessors the further parts of a chunk that is split, whose files are in {@code blobs} too; null for none. Parts that have rows of the same file have no others
      */
     public record Replacement(
             Chunk replaced,
@@ -141,6 +142,8 @@ public final class ErasureCommands {
                     List<MergedFile> members = file.decodeMergedFiles(replacement.rowCounts);
                     if (replacement.successor == null) {
                         edits = edits.putEmptiedFiles(members);
+                    } else if (replacement.laterSuccessors != null) {
+                        edits = divideMergedFiles(file, members, replacement, edits, files);
                     } else {
                         files.add(InputFile.fromMergedFiles(members, replacement.successor, file.firstBuildId()));
                     }
@@ -159,6 +162,36 @@ public final class ErasureCommands {
                 }
             }
             return input.withFiles(List.copyOf(files)).withEdits(edits).dropErasedNames();
+        }
+
+        /** Appends the records into which the successors divide the {@code members} of {@code owner} to {@code files}, and returns the new edits. */
+        private static DatasetEdits divideMergedFiles(
+                InputFile owner,
+                List<MergedFile> members,
+                Replacement replacement,
+                DatasetEdits edits,
+                List<InputFile> files) {
+            Map<List<MergedFile>, List<Chunk>> chunksByMembers = replacement
+                    .streamSuccessors()
+                    .collect(Collectors.groupingBy(
+                            chunk -> members.stream()
+                                    .filter(member -> member.firstRowId() <= chunk.getLastId()
+                                            && chunk.firstId() < member.findEndRowId())
+                                    .toList(),
+                            LinkedHashMap::new,
+                            Collectors.toList()));
+            Set<MergedFile> emptied = new LinkedHashSet<>(members);
+            DatasetEdits changed = edits;
+            for (Map.Entry<List<MergedFile>, List<Chunk>> group : chunksByMembers.entrySet()) {
+                group.getKey().forEach(emptied::remove);
+                files.add(InputFile.fromMergedFiles(
+                                group.getKey(), group.getValue().getFirst(), owner.firstBuildId())
+                        .withChunks(List.copyOf(group.getValue())));
+                if (group.getKey().size() == 1) {
+                    changed = changed.putFile(group.getKey().getFirst().toEditedFile());
+                }
+            }
+            return changed.putEmptiedFiles(List.copyOf(emptied));
         }
 
         /** Fails those of {@code builds} that have not published a version, and returns the versions of the others. */

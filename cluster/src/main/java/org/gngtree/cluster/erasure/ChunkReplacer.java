@@ -1,6 +1,7 @@
 package org.gngtree.cluster.erasure;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -9,7 +10,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Catalog;
@@ -85,7 +85,9 @@ record ChunkReplacer(
             Catalog catalog, Dataset dataset, long ownerId, IntUnaryOperator indexFunction, Task task) {
         try {
             List<ChunkRewriter.Result> results = new ArrayList<>();
-            for (long[] boundaryIds : divideChunk(catalog, dataset, task)) {
+            long[] fileBoundaries = dataset.input().listFileBoundaries(task.erasable.chunk());
+            int[] rowCounts = new int[fileBoundaries.length - 1];
+            for (long[] boundaryIds : divideChunk(catalog, dataset, task, fileBoundaries)) {
                 results.add(ChunkRewriter.requestRewrite(
                         node,
                         new ChunkRewriter.Request(
@@ -98,6 +100,11 @@ record ChunkReplacer(
                                                 && source.firstUsedId() < boundaryIds[boundaryIds.length - 1])
                                         .toList(),
                                 boundaryIds)));
+                int position = Arrays.binarySearch(fileBoundaries, boundaryIds[0]);
+                int fileIndex = position >= 0 ? position : -position - 2;
+                for (int rowCount : results.getLast().rowCounts()) {
+                    rowCounts[fileIndex++] += rowCount;
+                }
             }
             List<Chunk> successors = results.stream()
                     .flatMap(result -> Stream.ofNullable(result.chunk()))
@@ -106,7 +113,7 @@ record ChunkReplacer(
                     task.erasable.chunk(),
                     successors.isEmpty() ? null : successors.getFirst(),
                     results.stream().flatMap(result -> result.blobs().stream()).toList(),
-                    results.getFirst().rowCounts(),
+                    Arrays.stream(rowCounts).boxed().toList(),
                     successors.size() > 1 ? List.copyOf(successors.subList(1, successors.size())) : null));
         } catch (ApiException error) {
             LOG.warn("Compacting chunk {} failed: {}", task.erasable.chunk().blobName(), error.getMessage());
@@ -114,24 +121,34 @@ record ChunkReplacer(
         }
     }
 
-    /** Returns the {@link ChunkRewriter.Request#boundaryIds} of each successor. Merged files keep one chunk; {@link FileRegrouper} splits theirs. */
-    private List<long[]> divideChunk(Catalog catalog, Dataset dataset, Task task) {
+    /** Returns the {@link ChunkRewriter.Request#boundaryIds} of each successor: whole files, or a part of one. */
+    private List<long[]> divideChunk(Catalog catalog, Dataset dataset, Task task, long[] fileBoundaries) {
         Chunk chunk = task.erasable.chunk();
-        long[] fileBoundaries = dataset.input().listFileBoundaries(chunk);
+
         ColumnSizes sizes = new ColumnSizes(node, edits);
         long storedBytes = task.sources.stream()
                 .mapToLong(ChunkRewriter.Source::getColumnBytes)
                 .sum();
         if (task.sources.isEmpty()
-                || fileBoundaries.length > 2
                 || !ColumnSizes.canSplitChunks(catalog)
                 || !sizes.isOversized(chunk, dataset.dimension(), storedBytes)) {
             return List.of(fileBoundaries);
         }
         long idCount = sizes.choosePartIdCount(chunk, dataset.dimension(), storedBytes);
-        return LongStream.iterate(chunk.firstId(), id -> id <= chunk.getLastId(), id -> id + idCount)
-                .mapToObj(id -> new long[] {id, Math.min(id + idCount, chunk.getLastId() + 1)})
-                .toList();
+        List<long[]> parts = new ArrayList<>();
+        for (int start = 0, end = 1; end < fileBoundaries.length; start = end++) {
+            while (end + 1 < fileBoundaries.length && fileBoundaries[end + 1] - fileBoundaries[start] <= idCount) {
+                end++;
+            }
+            if (end - start > 1) {
+                parts.add(Arrays.copyOfRange(fileBoundaries, start, end + 1));
+            } else {
+                for (long id = fileBoundaries[start]; id < fileBoundaries[end]; id += idCount) {
+                    parts.add(new long[] {id, Math.min(id + idCount, fileBoundaries[end])});
+                }
+            }
+        }
+        return parts;
     }
 
     static int countBatchChunks(Catalog catalog) {

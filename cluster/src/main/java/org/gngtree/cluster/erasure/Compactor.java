@@ -1,7 +1,6 @@
 package org.gngtree.cluster.erasure;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,6 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.DatasetInput;
-import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.MergeCommands;
 import org.gngtree.cluster.catalog.SnapshotKey;
@@ -100,26 +98,14 @@ final class Compactor {
                 || new InputReaders(catalog, dataset).forbidsReplacement()) {
             return false;
         }
-        List<ChunkReplacer.Task> tasks = new ArrayList<>();
-        for (InputFile file : dataset.input().files()) {
-            for (Chunk chunk : file.chunks()) {
-                if (tasks.size() == MAX_BATCH_SPLIT_COUNT || !needsSplit(catalog, chunk, dataset.dimension())) {
-                    continue;
-                }
-                if (file.merged() != null) {
-                    delayRetry(chunk);
-                    return regrouper.splitFiles(
-                            dataset,
-                            file,
-                            Math.min(
-                                    chunk.rowCount() / 2,
-                                    sizes.choosePartIdCount(
-                                            chunk, dataset.dimension(), ColumnSizes.getStoredBytes(catalog, chunk))));
-                }
-                InputReaders.ErasableChunk unedited = new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT);
-                tasks.add(new ChunkReplacer.Task(unedited, List.of(ChunkRewriter.Source.fromChunk(catalog, unedited))));
-            }
-        }
+        List<ChunkReplacer.Task> tasks = dataset.input().files().stream()
+                .flatMap(file -> file.chunks().stream())
+                .filter(chunk -> needsSplit(catalog, chunk, dataset.dimension()))
+                .limit(MAX_BATCH_SPLIT_COUNT)
+                .map(chunk -> new InputReaders.ErasableChunk(chunk, SnapshotKey.NO_EDIT))
+                .map(unedited ->
+                        new ChunkReplacer.Task(unedited, List.of(ChunkRewriter.Source.fromChunk(catalog, unedited))))
+                .toList();
         if (tasks.isEmpty() && backoffs.isEmpty()) {
             checkedInputs.put(name, dataset.input());
         }

@@ -73,25 +73,6 @@ public final class FileRegrouper {
                 });
     }
 
-    /** Divides the merged {@code owner} into chunks of at most {@code maxRowCount} rows or of one file, and returns whether that was committed. */
-    boolean splitFiles(Dataset dataset, InputFile owner, long maxRowCount) {
-        List<Integer> fileCounts = new ArrayList<>();
-        long rowCount = 0;
-        for (MergedFile file : dataset.input().listMergedFiles(owner)) {
-            boolean startsPiece = fileCounts.isEmpty() || rowCount + file.storedRowCount() > maxRowCount;
-            fileCounts.add(startsPiece ? 1 : fileCounts.removeLast() + 1);
-            rowCount = (startsPiece ? 0 : rowCount) + file.storedRowCount();
-        }
-        return regroupFiles(
-                dataset,
-                List.of(new Plan(List.of(owner), fileCounts)),
-                (_, error) -> LOG.warn(
-                        "Splitting the files from {} of dataset {} failed: {}",
-                        owner.id(),
-                        dataset.name(),
-                        error.getMessage()));
-    }
-
     private void isolateFiles(String name, Function<DatasetInput, Set<Long>> selector) {
         for (int attemptCount = 0; attemptCount <= MAX_ATTEMPT_COUNT; attemptCount++) {
             Dataset dataset = node.catalogClient().readLatest().datasets().get(name);
