@@ -11,6 +11,7 @@ dependencies:
   - numpy
   - pandas
   - pip
+  - polars
   - pyarrow=25.0
   - pytest
   - ruff=0.16

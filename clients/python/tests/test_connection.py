@@ -242,6 +242,55 @@ def test_search_restarts_when_its_version_is_retired_between_batches(cluster, cl
     assert (result.version, result.ids.tolist()) == (2, [[1]] * 300)
 
 
+@pytest.mark.parametrize(("operator", "expected_ids"), [("in", [1, 3]), ("not_in", [0, 2])])
+@pytest.mark.parametrize(("method", "arguments"), [("search_box", ([0], [9])), ("search_radius", ([0], 9))])
+def test_restarted_range_search_keeps_the_values_of_iterators(
+    cluster, client, new_dataset, monkeypatch, method, arguments, operator, expected_ids
+):
+    new_dataset.import_rows([[0], [1], [2], [3]], attributes={"finger": [0, 1, 0, 1]})
+    client.wait_for_build(new_dataset.submit_build().id)
+    client._caller.execute_request(Request("PUT", f"/datasets/{new_dataset.name}/retention?version_count=1"))
+    monkeypatch.setattr("gngtree._dataset._DEFAULT_PAGE_SIZE", 1)
+    builds = []
+
+    def switch_version_once(_method, path):
+        if path.endswith("/query") and not builds:
+            builds.append(client.wait_for_build(new_dataset.submit_build().id))
+            new_dataset.search([0], 1, min_version=2)
+
+    with run_proxy(cluster, switch_version_once) as endpoint:
+        search = getattr(cluster.create_client(endpoint).get_dataset(new_dataset.name), method)
+        hits = search(*arguments, filter={"finger": {operator: iter([1])}}, attributes=iter(["finger"]))
+
+    assert (hits.version, hits.ids.tolist(), list(hits.attributes)) == (2, expected_ids, ["finger"])
+
+
+def test_labels_stay_aligned_if_the_first_labels_arrive_between_pages(cluster, new_dataset, monkeypatch):
+    new_dataset.import_rows([[0], [1]])
+    monkeypatch.setattr("gngtree._dataset._DEFAULT_PAGE_SIZE", 2)
+
+    def import_labels_once(_method, path):
+        if path.endswith("/query") and new_dataset.get_status().row_count == 2:
+            new_dataset.import_rows([[2]], ["p2"])
+            new_dataset.search([0], 1, include_unindexed=True)
+
+    with run_proxy(cluster, import_labels_once) as endpoint:
+        hits = (
+            cluster.create_client(endpoint).get_dataset(new_dataset.name).search_box([0], [9], include_unindexed=True)
+        )
+
+    assert (hits.ids.tolist(), hits.labels.tolist()) == ([0, 1, 2], ["", "", "p2"])
+
+
+def test_keeps_a_connection_pool_for_each_endpoint():
+    endpoints = [f"http://127.0.0.1:{7400 + index}" for index in range(16)]
+    pools = gngtree.Client(endpoints)._sender._pools
+
+    first_pools = list(map(pools.connection_from_url, endpoints))
+
+    assert list(map(pools.connection_from_url, endpoints)) == first_pools
+
+
 def test_reads_name_the_newest_generation_that_the_client_has_seen(cluster, new_dataset, monkeypatch):
     old_generation = new_dataset.import_rows([[1]]).generation
     client = cluster.create_client()

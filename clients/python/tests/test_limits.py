@@ -93,3 +93,13 @@ def test_range_search_shrinks_pages_whose_labels_exceed_an_answer(client, new_da
     assert_array_equal(hits.ids, np.arange(len(labels)))
     assert_array_equal(hits.labels, np.array(labels, dtype=object))
     new_dataset.delete()
+
+
+def test_batches_leave_room_for_a_large_filter(new_dataset):
+    vectors = np.random.default_rng(5).normal(size=(200, 256))
+    new_dataset.import_rows(vectors, [f"p{index}" for index in range(200)])
+    row_filter = {"label": {"not_in": [f"excluded-{index:05}" for index in range(20_000)]}}
+
+    result = new_dataset.search(vectors, 1, filter=row_filter, include_unindexed=True)
+
+    assert_array_equal(result.ids[:, 0], np.arange(200))

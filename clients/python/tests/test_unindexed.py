@@ -25,3 +25,11 @@ def test_rows_are_found_before_their_build(client, new_dataset):
     assert new_dataset.find_candidates([[3.25]], "label", include_unindexed=True)[0].value == "d"
     with pytest.raises(ApiError, match="either 'version' or 'include_unindexed'"):
         new_dataset.search([0], 1, version=version, include_unindexed=True)
+
+
+def test_search_reads_an_iterator_of_attribute_names_once(new_dataset):
+    new_dataset.import_rows([[0.5]], attributes={"finger": [7]})
+
+    neighbors = new_dataset.search([0], 1, attributes=iter(["finger"]), include_unindexed=True)
+
+    assert neighbors.attributes["finger"].tolist() == [7]

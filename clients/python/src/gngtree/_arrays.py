@@ -1,6 +1,7 @@
 """Validation of the caller's arrays."""
 
 from numbers import Real
+from types import NoneType
 from typing import Any
 
 import numpy as np
@@ -9,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 def check_array(name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDArray[Any]:
     """Returns `values` as an array of real numbers. An array or a memory map is not copied."""
-    array = np.asarray(values)
+    array = convert_to_array(values)
     if array.dtype == object:
         array = _convert_objects(name, array)
     if array.dtype.kind not in "biuf":
@@ -21,12 +22,37 @@ def check_array(name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDAr
     return array
 
 
+def convert_to_array(values: Any) -> NDArray[Any]:
+    """Like `np.asarray`, but a null always becomes None, NA or NaN.
+
+    `np.asarray` alone returns an arbitrary value for a null in an Arrow dictionary, in a polars column of arrays,
+    and in a pandas frame with a categorical column.
+    """
+    # pandas also exposes columns and elements as attributes, so the type is inspected.
+    if hasattr(type(values), "isna") and hasattr(type(values), "columns"):
+        return _convert_pandas_frame(values)
+    array = np.asarray(values)
+    if hasattr(type(values), "is_null") and (is_null := np.asarray(values.is_null())).any():
+        array = np.fromiter(array, object)
+        array[is_null] = None
+    return array
+
+
+def _convert_pandas_frame(frame: Any) -> NDArray[Any]:
+    """Does not copy a frame of one NumPy dtype."""
+    has_extension_type = any(not isinstance(dtype, np.dtype) for dtype in frame.dtypes)
+    if has_extension_type and frame.isna().any(axis=None):
+        return np.array([column.to_numpy(object) for _, column in frame.items()]).T
+    return np.asarray(frame)
+
+
 def _convert_objects(name: str, array: NDArray[Any]) -> NDArray[np.float64]:
     """A data frame with nullable, Arrow or Boolean columns converts to an array of objects."""
     other_types = {cls for cls in set(map(type, array.flat)) if not issubclass(cls, Real | np.bool_)}
     if not other_types:
         return array.astype(np.float64)
-    index, element = next(item for item in np.ndenumerate(array) if type(item[1]) in other_types)
+    reported_types = other_types & {NoneType} or other_types
+    index, element = next(item for item in np.ndenumerate(array) if type(item[1]) in reported_types)
     advice = "; convert a column of vectors with np.stack" if isinstance(element, list | tuple | np.ndarray) else ""
     raise TypeError(f"{name} must hold real numbers, got {type(element).__name__} at index {list(index)}{advice}")
 

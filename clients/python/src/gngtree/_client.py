@@ -55,12 +55,13 @@ class Client:
                 "request_timeout and failover_timeout must be positive and retry_timeout must not be negative, "
                 f"got {request_timeout}, {failover_timeout} and {retry_timeout}"
             )
+        endpoint_list = endpoints.split(",") if isinstance(endpoints, str) else list(endpoints)
         self._sender = HttpSender(
             (token or os.environ.get("GNGTREE_TOKEN", "")).strip() or None,
             ca_certificate or os.environ.get("GNGTREE_CA_CERTIFICATE") or None,
             request_timeout,
+            len(endpoint_list),
         )
-        endpoint_list = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self._caller = FailoverCaller(endpoint_list, self._sender, failover_timeout, retry_timeout)
         self._generations = KnownGenerations()
         self._revisions = KnownRevisions()

@@ -259,9 +259,10 @@ class Dataset:
         vectors = self._convert_coordinates("queries", queries, 1, 2)
         matrix = np.atleast_2d(vectors)
         version_fields = _select_version(version, min_version, min_revision, include_unindexed)
-        send_query = self._create_sender(filter, attributes, case_id)
-        answers = collect_hits(lambda: iterate_neighbors(send_query, matrix, k, version_fields))
-        return stack_neighbors(answers, (*vectors.shape[:-1], k), _list_names(attributes))
+        attribute_names = _list_names(attributes)
+        sender = self._create_sender(filter, attribute_names, case_id)
+        answers = collect_hits(partial(iterate_neighbors, sender, matrix, k, version_fields))
+        return stack_neighbors(answers, (*vectors.shape[:-1], k), attribute_names)
 
     def find_candidates(
         self,
@@ -316,22 +317,10 @@ class Dataset:
 
         Pass a distance from another search as `squared_radius`. Its square root is rounded, and may exclude that row.
         """
-        return merge_pages(
-            collect_hits(
-                lambda: self.iterate_radius_pages(
-                    vector,
-                    radius,
-                    squared_radius=squared_radius,
-                    filter=filter,
-                    attributes=attributes,
-                    case_id=case_id,
-                    version=version,
-                    min_version=min_version,
-                    min_revision=min_revision,
-                    include_unindexed=include_unindexed,
-                )
-            )
-        )
+        query = self._encode_radius_query(vector, radius, squared_radius)
+        sender = self._create_sender(filter, attributes, case_id)
+        version_fields = _select_version(version, min_version, min_revision, include_unindexed)
+        return merge_pages(collect_hits(partial(iterate_pages, sender, query, _DEFAULT_PAGE_SIZE, version_fields)))
 
     def search_box(
         self,
@@ -347,21 +336,10 @@ class Dataset:
         include_unindexed: bool = False,
     ) -> Hits:
         """Returns all rows within the bounds, inclusive."""
-        return merge_pages(
-            collect_hits(
-                lambda: self.iterate_box_pages(
-                    lower,
-                    upper,
-                    filter=filter,
-                    attributes=attributes,
-                    case_id=case_id,
-                    version=version,
-                    min_version=min_version,
-                    min_revision=min_revision,
-                    include_unindexed=include_unindexed,
-                )
-            )
-        )
+        query = self._encode_box_query(lower, upper)
+        sender = self._create_sender(filter, attributes, case_id)
+        version_fields = _select_version(version, min_version, min_revision, include_unindexed)
+        return merge_pages(collect_hits(partial(iterate_pages, sender, query, _DEFAULT_PAGE_SIZE, version_fields)))
 
     def iterate_radius_pages(
         self,
@@ -379,15 +357,10 @@ class Dataset:
         include_unindexed: bool = False,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_radius` in pages of ascending id ranges. Only the first page can be empty."""
-        query = {"type": "radius", "vector": self._encode_vector("vector", vector)} | _encode_radius(
-            radius, squared_radius
-        )
-        return iterate_pages(
-            self._create_sender(filter, attributes, case_id),
-            query,
-            page_size,
-            _select_version(version, min_version, min_revision, include_unindexed),
-        )
+        query = self._encode_radius_query(vector, radius, squared_radius)
+        sender = self._create_sender(filter, attributes, case_id)
+        version_fields = _select_version(version, min_version, min_revision, include_unindexed)
+        return iterate_pages(sender, query, page_size, version_fields)
 
     def iterate_box_pages(
         self,
@@ -404,17 +377,10 @@ class Dataset:
         include_unindexed: bool = False,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_box` in pages of ascending id ranges. Only the first page can be empty."""
-        query = {
-            "type": "box",
-            "lower": self._encode_vector("lower", lower),
-            "upper": self._encode_vector("upper", upper),
-        }
-        return iterate_pages(
-            self._create_sender(filter, attributes, case_id),
-            query,
-            page_size,
-            _select_version(version, min_version, min_revision, include_unindexed),
-        )
+        query = self._encode_box_query(lower, upper)
+        sender = self._create_sender(filter, attributes, case_id)
+        version_fields = _select_version(version, min_version, min_revision, include_unindexed)
+        return iterate_pages(sender, query, page_size, version_fields)
 
     def get_row(self, row_id: int, *, filter: Filter | None = None) -> NDArray[np.float32]:
         """Returns the stored vector of a row. The row need not be indexed yet, but must pass `filter`."""
@@ -445,19 +411,32 @@ class Dataset:
         coordinates: list[float] = self._convert_coordinates(name, values, 1).tolist()
         return coordinates
 
+    def _encode_radius_query(self, vector: ArrayLike, radius: float | None, squared_radius: float | None) -> JsonObject:
+        query = {"type": "radius", "vector": self._encode_vector("vector", vector)}
+        return query | _encode_radius(radius, squared_radius)
+
+    def _encode_box_query(self, lower: ArrayLike, upper: ArrayLike) -> JsonObject:
+        return {
+            "type": "box",
+            "lower": self._encode_vector("lower", lower),
+            "upper": self._encode_vector("upper", upper),
+        }
+
     def _create_sender(
         self, filter: Filter | None, attributes: str | Sequence[str], case_id: str | None
     ) -> QuerySender:
+        """Reads the arguments once for all requests and restarts of a search, since they may contain iterators."""
         common_fields = {
             "filter": encode_filter(filter),
             "attributes": _list_names(attributes) or None,
             "case_id": case_id,
         }
-        return lambda suffix, fields: self._revisions.fetch_latest_answers(
-            self.name,
-            fields | common_fields,
-            partial(self._send_with_generation, partial(_create_json_request, self._path + suffix)),
-        )
+
+        def send_query(suffix: str, fields: JsonObject) -> JsonObject:
+            send_fields = partial(self._send_with_generation, partial(_create_json_request, self._path + suffix))
+            return self._revisions.fetch_latest_answers(self.name, fields | common_fields, send_fields)
+
+        return QuerySender(send_query, len(encode_json(common_fields)))
 
     def _send_with_generation(self, create_request: Callable[[JsonObject], Request], fields: JsonObject) -> JsonObject:
         snapshot = self._generations.get_snapshot()

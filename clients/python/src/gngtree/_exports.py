@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -100,7 +101,7 @@ def upload_export(
 
 
 def _parse_directory(location: str) -> Path:
-    if not location or location.startswith("s3://"):
+    if not location or re.match(r"[A-Za-z][A-Za-z0-9+.-]+://", location):
         raise ValueError(f"location must be a directory, or an s3:// URL with on_workers=True; got {location!r}")
     return Path(location)
 

@@ -7,6 +7,8 @@ import ssl
 import threading
 import time
 from concurrent.futures import Future, wait
+from dataclasses import replace
+from typing import NamedTuple
 
 import urllib3
 
@@ -24,6 +26,9 @@ _PROBE_DELAY_SHARE = 0.25
 _MIN_TIMEOUT_SECONDS = 2.0
 _LONG_TIMEOUT_SECONDS = 7 * 24 * 3600
 
+# A long-running request waits for so many request timeouts while the probes say nothing about it.
+_MAX_UNCONFIRMED_TIMEOUT_COUNT = 30
+
 
 class NoReplyError(UnavailableError):
     """The node sent no complete reply."""
@@ -40,6 +45,46 @@ class UntrustedCertificateError(ConnectionFailedError):
 _LIVENESS_PROBE = Request("GET", "/node")
 
 
+class _Response(NamedTuple):
+    """`activity` tells, in the reply to a probe, whether the node serves the request that the probe names."""
+
+    status: int
+    body: bytes
+    activity: str | None
+
+
+class _AttemptTimer:
+    """The timeout of one attempt. That of a long-running request restarts while the node confirms that it serves it."""
+
+    def __init__(self, request: Request, timeout: float) -> None:
+        self.timeout = timeout
+        self._request = request
+        self._start_time = self._confirmation_time = self._timeout_start_time = time.monotonic()
+
+    def create_probe(self) -> Request:
+        if not self._request.is_long_running:
+            return _LIVENESS_PROBE
+        headers = {
+            "Gngtree-Probed-Request-Id": self._request.headers["Gngtree-Request-Id"],
+            "Gngtree-Probed-Request-Age": str(int((time.monotonic() - self._start_time) * 1000)),
+        }
+        return replace(_LIVENESS_PROBE, headers=headers)
+
+    def record_probe(self, activity: str | None) -> None:
+        """A reply without `activity`, such as that of another node behind a load balancer, says nothing."""
+        now = time.monotonic()
+        if activity == "true":
+            self._confirmation_time = now
+        is_confirmed = (
+            activity != "false" and now - self._confirmation_time < _MAX_UNCONFIRMED_TIMEOUT_COUNT * self.timeout
+        )
+        if self._request.is_long_running and is_confirmed:
+            self._timeout_start_time = now
+
+    def is_expired(self) -> bool:
+        return time.monotonic() > self._timeout_start_time + self.timeout
+
+
 class HttpSender:
     """Sends requests over pooled connections. Thread-safe.
 
@@ -48,29 +93,35 @@ class HttpSender:
     """
 
     def __init__(
-        self, token: str | None, ca_certificate: str | os.PathLike[str] | None, request_timeout: float
+        self,
+        token: str | None,
+        ca_certificate: str | os.PathLike[str] | None,
+        request_timeout: float,
+        endpoint_count: int,
     ) -> None:
         if token is not None and not re.fullmatch(r"[!-~]+", token):
             raise ValueError("token must consist of printable ASCII characters without spaces")
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
         self._request_timeout = request_timeout
         ca_path = None if ca_certificate is None else _check_certificate_file(ca_certificate)
-        self._pools = urllib3.PoolManager(maxsize=_MAX_IDLE_CONNECTIONS_PER_NODE, ca_certs=ca_path)
+        self._pools = urllib3.PoolManager(
+            num_pools=endpoint_count, maxsize=_MAX_IDLE_CONNECTIONS_PER_NODE, ca_certs=ca_path
+        )
         self._pools.pool_classes_by_scheme = POOL_CLASSES_BY_SCHEME
 
     def send_request(self, endpoint: str, request: Request, failover_timeout: float) -> JsonObject:
         """Returns the reply's JSON body, waiting for as long as the node answers probes within `failover_timeout`."""
-        max_timeout = _LONG_TIMEOUT_SECONDS if request.is_long_running else self._request_timeout
-        timeout = min(max_timeout, max(request.deadline - time.monotonic(), _MIN_TIMEOUT_SECONDS))
+        timeout = min(self._request_timeout, max(request.deadline - time.monotonic(), _MIN_TIMEOUT_SECONDS))
+        socket_timeout = _LONG_TIMEOUT_SECONDS if request.is_long_running else timeout
         cancellation = Cancellation()
         try:
-            response = self._start_exchange(endpoint, request, timeout, cancellation)
-            self._wait_for_response(endpoint, response, timeout, failover_timeout)
+            response = self._start_exchange(endpoint, request, socket_timeout, cancellation)
+            self._wait_for_response(endpoint, response, _AttemptTimer(request, timeout), failover_timeout)
         except BaseException:
             cancellation.cancel_exchange()
             raise
         try:
-            status, body = response.result()
+            status, body, _ = response.result()
         except urllib3.exceptions.HTTPError as error:
             raise _convert_failure(endpoint, error) from error
         if status == 200 and request.binary_prefix and body.startswith(request.binary_prefix):
@@ -81,24 +132,24 @@ class HttpSender:
         self._pools.clear()
 
     def _wait_for_response(
-        self, endpoint: str, response: Future[tuple[int, bytes]], timeout: float, failover_timeout: float
+        self, endpoint: str, response: Future[_Response], timer: _AttemptTimer, failover_timeout: float
     ) -> None:
-        deadline = time.monotonic() + timeout
         probe_delay = failover_timeout * _PROBE_DELAY_SHARE
         while not wait([response], probe_delay).done:
-            if time.monotonic() > deadline:
-                raise NoReplyError("unavailable", f"{endpoint}: no reply within {timeout:g} s")
-            probe = self._start_exchange(endpoint, _LIVENESS_PROBE, failover_timeout, Cancellation())
+            probe = self._start_exchange(endpoint, timer.create_probe(), failover_timeout, Cancellation())
             probe_deadline = time.monotonic() + failover_timeout - probe_delay
             wait([response, probe], failover_timeout - probe_delay, return_when="FIRST_COMPLETED")
-            probe_answered = probe.done() and probe.exception() is None
-            if not probe_answered and not wait([response], max(0, probe_deadline - time.monotonic())).done:
+            if probe.done() and probe.exception() is None:
+                timer.record_probe(probe.result().activity)
+            elif not wait([response], max(0, probe_deadline - time.monotonic())).done:
                 raise NoReplyError("unavailable", f"{endpoint}: no reply to a probe within {failover_timeout} s")
+            if timer.is_expired() and not response.done():
+                raise NoReplyError("unavailable", f"{endpoint}: no reply within {timer.timeout:g} s")
 
     def _start_exchange(
         self, endpoint: str, request: Request, timeout: float, cancellation: Cancellation
-    ) -> Future[tuple[int, bytes]]:
-        result: Future[tuple[int, bytes]] = Future()
+    ) -> Future[_Response]:
+        result: Future[_Response] = Future()
 
         def run_exchange() -> None:
             cancellation.bind_thread()
@@ -112,7 +163,8 @@ class HttpSender:
                     retries=False,
                     redirect=False,
                 )
-                result.set_result((response.status, response.data))
+                activity = response.headers.get("Gngtree-Request-Active")
+                result.set_result(_Response(response.status, response.data, activity))
             except Exception as error:
                 result.set_exception(error)
 

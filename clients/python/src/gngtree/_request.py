@@ -23,7 +23,7 @@ class Request:
     """A successful reply that starts with these bytes is returned as `{"content": body}`."""
     is_query: bool = False
     is_long_running: bool = False
-    """The duration grows with the dataset, so only the liveness probes limit an attempt."""
+    """The duration grows with the dataset, so the request timeout counts from the node's last confirmation."""
 
     @property
     def is_query_batch(self) -> bool:

@@ -92,7 +92,8 @@ def merge_pages(pages: Sequence[Hits]) -> Hits:
     """Returns the hits of one or more pages, which cover ascending id ranges, in the order of an unpaged answer."""
     ids = np.concatenate([page.ids for page in pages])
     distances = _concatenate_present([page.distances for page in pages])
-    labels = _concatenate_present([page.labels for page in pages])
+    has_labels = any(page.labels is not None for page in pages)
+    labels = np.concatenate([_get_labels(page) for page in pages]) if has_labels else None
     attributes = {name: np.concatenate([page.attributes[name] for page in pages]) for name in pages[0].attributes}
     if distances is None:
         return Hits(ids, None, labels, pages[0].version, pages[0].revision, attributes)
@@ -121,7 +122,7 @@ def stack_neighbors(answers: Sequence[Hits], shape: tuple[int, ...], attribute_n
         distances[index, : len(answer)] = answer.distances
         ids[index, : len(answer)] = answer.ids
         if labels is not None:
-            labels[index, : len(answer)] = answer.labels
+            labels[index, : len(answer)] = _get_labels(answer)
     return Neighbors(
         distances.reshape(shape),
         ids.reshape(shape),
@@ -130,6 +131,11 @@ def stack_neighbors(answers: Sequence[Hits], shape: tuple[int, ...], attribute_n
         answers[0].revision if answers else None,
         {name: values.reshape(shape) for name, values in attributes.items()},
     )
+
+
+def _get_labels(hits: Hits) -> Labels:
+    """With `include_unindexed`, a dataset can get its first labels between two requests. Earlier rows then have ""."""
+    return np.full(len(hits), "", dtype=np.object_) if hits.labels is None else hits.labels
 
 
 def _concatenate_present(arrays: Sequence[NDArray[Any] | None]) -> NDArray[Any] | None:

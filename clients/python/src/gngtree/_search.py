@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,12 +13,11 @@ from ._errors import ApiError, NotFoundError
 from ._records import JsonObject
 from ._results import Hits, parse_hits
 
-# Sends the fields to a path below that of the dataset, and returns the reply.
-QuerySender = Callable[[str, JsonObject], JsonObject]
-
 # Upper bounds of the JSON text, with the separators.
 _MAX_COORDINATE_BYTES = 25
 _MAX_QUERY_OVERHEAD_BYTES = 128
+# The fields that select the version, the revision and the generation.
+_MAX_BATCH_OVERHEAD_BYTES = 512
 
 _MAX_RESTART_COUNT = 3
 
@@ -28,20 +28,31 @@ _CONCURRENT_BATCH_COUNT = 12
 _FIRST_BATCH_SIZE = 8
 
 
+class QuerySender(NamedTuple):
+    """`send_query` sends fields to a path below that of the dataset, and returns the reply.
+
+    It adds `common_byte_count` bytes to each request, for the filter, the attribute names and the case id.
+    """
+
+    send_query: Callable[[str, JsonObject], JsonObject]
+    common_byte_count: int
+
+
 def iterate_neighbors(
-    send_query: QuerySender, queries: NDArray[np.float32], k: int, version_fields: JsonObject
+    sender: QuerySender, queries: NDArray[np.float32], k: int, version_fields: JsonObject
 ) -> Iterator[Hits]:
     """Yields the answer for each row of `queries`."""
     query_bytes = queries.shape[1] * _MAX_COORDINATE_BYTES + _MAX_QUERY_OVERHEAD_BYTES
+    available_bytes = _limits.MAX_JSON_BODY_BYTES - _MAX_BATCH_OVERHEAD_BYTES - sender.common_byte_count
     batch_size = min(
         _limits.MAX_BATCH_QUERY_COUNT,
         _limits.MAX_BATCH_NEIGHBOR_COUNT // k,
-        max(1, _limits.MAX_JSON_BODY_BYTES // query_bytes),
+        max(1, available_bytes // query_bytes),
     )
 
     def send_batch(rows: NDArray[np.float32], fields: JsonObject) -> list[Hits]:
         batch = [{"type": "knn", "vector": row, "k": k} for row in rows.tolist()]
-        return list(map(parse_hits, send_query("/query-batch", {"queries": batch} | fields)["answers"]))
+        return list(map(parse_hits, sender.send_query("/query-batch", {"queries": batch} | fields)["answers"]))
 
     if len(queries) == 0:
         return
@@ -58,16 +69,14 @@ def iterate_neighbors(
         executor.shutdown(wait=False, cancel_futures=True)
 
 
-def iterate_pages(
-    send_query: QuerySender, query: JsonObject, page_size: int, version_fields: JsonObject
-) -> Iterator[Hits]:
+def iterate_pages(sender: QuerySender, query: JsonObject, page_size: int, version_fields: JsonObject) -> Iterator[Hits]:
     """Yields the pages of a range query. Halves `page_size` whenever the labels of a page exceed one answer."""
     if not 1 <= page_size <= _limits.MAX_PAGE_SIZE:
         raise ValueError(f"page_size must be between 1 and {_limits.MAX_PAGE_SIZE}, got {page_size}")
     page_fields = version_fields
     while True:
         try:
-            page = parse_hits(send_query("/query", query | page_fields | {"limit": page_size}))
+            page = parse_hits(sender.send_query("/query", query | page_fields | {"limit": page_size}))
         except ApiError as error:
             if error.code != "too_many_hits" or page_size == 1:
                 raise

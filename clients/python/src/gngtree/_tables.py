@@ -8,6 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._arrays import convert_to_array
+
 
 @dataclass(frozen=True)
 class Table:
@@ -36,7 +38,7 @@ def open_table(name: str, values: Any) -> Table | None:
     # pandas also exposes columns and elements as attributes, so the type is inspected.
     if hasattr(type(values), "column_names"):
         return _create_table(
-            values.column_names, _stack_columns(lambda index: np.asarray(values.column(index))), values.column
+            values.column_names, _stack_columns(lambda index: convert_to_array(values.column(index))), values.column
         )
     if hasattr(type(values), "to_series") and hasattr(type(values), "columns"):
         return _open_polars_frame(name, values)
@@ -72,7 +74,7 @@ def _stack_columns(read_column: Callable[[int], NDArray[Any]]) -> Callable[[list
 
 def _read_pandas_columns(frame: Any, indexes: list[int]) -> NDArray[Any]:
     """Does not copy a whole frame of one dtype."""
-    return np.asarray(frame if indexes == list(range(frame.shape[1])) else frame.iloc[:, indexes])
+    return convert_to_array(frame if indexes == list(range(frame.shape[1])) else frame.iloc[:, indexes])
 
 
 def _open_polars_frame(name: str, frame: Any) -> Table:
@@ -81,7 +83,7 @@ def _open_polars_frame(name: str, frame: Any) -> Table:
 
     def read_column(index: int) -> NDArray[Any]:
         # A column of fixed-size arrays converts to a matrix.
-        column = np.asarray(frame.to_series(index))
+        column = convert_to_array(frame.to_series(index))
         return column if column.ndim == 1 else np.fromiter(column, object)
 
     return _create_table(frame.columns, _stack_columns(read_column), frame.to_series)
