@@ -11,9 +11,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
@@ -44,7 +42,7 @@ public final class OrphanedEdits {
     private final SortedMap<String, List<String>> holdersByName = new TreeMap<>();
 
     /** The edit files of which no reachable holder has seen the commit. */
-    private final SortedSet<String> tentativeNames = new TreeSet<>();
+    private final Set<String> tentativeNames = new HashSet<>();
 
     private final Set<String> abortedNames = new HashSet<>();
     private final List<String> silentWorkers = new ArrayList<>();
