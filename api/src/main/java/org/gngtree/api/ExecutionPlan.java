@@ -1,6 +1,7 @@
 package org.gngtree.api;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,16 +12,22 @@ import org.jspecify.annotations.Nullable;
 public record ExecutionPlan(
         @Nullable Placement placement,
         @Nullable RowFiles rowFiles,
-        @Nullable Codebooks codebooks) {
+        @Nullable Codebooks codebooks,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StandbyFilter standbyFilter) {
     public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null);
 
     public ExecutionPlan(@Nullable Placement placement, @Nullable RowFiles rowFiles) {
         this(placement, rowFiles, null);
     }
 
+    public ExecutionPlan(@Nullable Placement placement, @Nullable RowFiles rowFiles, @Nullable Codebooks codebooks) {
+        this(placement, rowFiles, codebooks, null);
+    }
+
     /** Returns the equivalent plan in which each default is null. */
     public ExecutionPlan withoutDefaults() {
-        return new ExecutionPlan(omitDefault(placement), omitDefault(rowFiles), omitDefault(codebooks));
+        return new ExecutionPlan(
+                omitDefault(placement), omitDefault(rowFiles), omitDefault(codebooks), omitDefault(standbyFilter));
     }
 
     private static <T extends Enum<T>> @Nullable T omitDefault(@Nullable T value) {
@@ -48,6 +55,21 @@ public record ExecutionPlan(
          * replica reads no old index file. Use it where the network is much faster than the disks.
          */
         TRAIN
+    }
+
+    /**
+     * What lets another replica than the builder exclude rows from a box. Naming one needs feature level 2, and below it every build uses
+     * {@link #CODES}. See journal/standby-filters.md.
+     */
+    public enum StandbyFilter {
+        /** The index has one more byte per row, which bounds the error of its code on every input axis. */
+        AXIS_ERRORS,
+
+        /** The second replica receives a copy of the builder's cell file. */
+        EXACT_CELLS,
+
+        /** Only the Euclidean error of each code. */
+        CODES
     }
 
     /** Where a search reads the rows of its candidates. See journal/version-layout.md. */

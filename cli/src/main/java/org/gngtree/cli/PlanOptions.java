@@ -26,7 +26,14 @@ final class PlanOptions {
             description = "Reuse those of the previous version while they fit (keep, the default), or not (train).")
     ExecutionPlan.@Nullable Codebooks codebooks;
 
+    @Option(
+            names = "--standby-filter",
+            paramLabel = "PLAN",
+            description =
+                    "What filters a box on another replica: a byte per row (axis_errors, the default), a copy of the cell file (exact_cells), or only the codes (codes).")
+    ExecutionPlan.@Nullable StandbyFilter standbyFilter;
+
     ExecutionPlan toPlan() {
-        return new ExecutionPlan(placement, rowFiles, codebooks);
+        return new ExecutionPlan(placement, rowFiles, codebooks, standbyFilter);
     }
 }

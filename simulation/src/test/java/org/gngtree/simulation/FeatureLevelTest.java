@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.UpgradeStatus;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
@@ -16,6 +18,7 @@ import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +74,30 @@ class FeatureLevelTest {
             assertThat(nodesByName.values())
                     .extracting(ClusterNode::getFeatureLevel)
                     .containsOnly(2);
+        });
+    }
+
+    @Test
+    void indexHasAxisErrorsOnlyFromLevelTwo() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(500);
+            cluster.getNodes().forEach(node -> restartNode(node, NEW));
+            BuildRequest request = new BuildRequest(
+                    null, null, null, new ExecutionPlan(null, null, null, ExecutionPlan.StandbyFilter.CODES));
+            assertThatThrownBy(() -> scripted.client.callWithRetries(
+                            "submit", api -> api.submitBuild(scripted.dataset.getName(), request, "key")))
+                    .hasMessageContaining("plan.standby_filter needs feature level 2");
+
+            long earlierBuildId = commitBuild();
+            finalizeUpgrade("final");
+            long laterBuildId = commitBuild();
+
+            assertThat(cluster.getCommittedCatalog()
+                            .requireBuild(earlierBuildId)
+                            .resolveIndexFormat())
+                    .isEqualTo(IndexFormat.RELOCATABLE);
+            assertThat(cluster.getCommittedCatalog().requireBuild(laterBuildId).resolveIndexFormat())
+                    .isEqualTo(IndexFormat.AXIS_ERRORS);
         });
     }
 

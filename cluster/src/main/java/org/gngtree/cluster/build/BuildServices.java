@@ -69,6 +69,7 @@ public final class BuildServices {
                 node,
                 workspaces,
                 store,
+                transfer,
                 replicator,
                 new PatchTransfer(node, store, transfer, replicator),
                 codebooks,

@@ -10,6 +10,7 @@ import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.rows.RowFileFormat;
@@ -58,7 +59,12 @@ public record Build(
     }
 
     public IndexFormat resolveIndexFormat() {
-        return featureLevel == null ? IndexFormat.MONOLITHIC : IndexFormat.RELOCATABLE;
+        if (featureLevel == null) {
+            return IndexFormat.MONOLITHIC;
+        }
+        boolean hasAxisErrors = featureLevel >= FeatureLevels.LEVEL_2
+                && specification.plan.withoutDefaults().standbyFilter() == null;
+        return hasAxisErrors ? IndexFormat.AXIS_ERRORS : IndexFormat.RELOCATABLE;
     }
 
     public TreeParameters resolveTreeParameters() {

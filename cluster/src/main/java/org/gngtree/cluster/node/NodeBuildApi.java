@@ -1,15 +1,19 @@
 package org.gngtree.cluster.node;
 
 import java.util.List;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildApi;
 import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.RequestCommands;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
@@ -36,6 +40,7 @@ final class NodeBuildApi implements BuildApi {
     public BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey) {
         BuildCommands.checkRequest(request);
 
+        checkFeatureLevel(request.plan());
         String key = writes.resolveKey(idempotencyKey);
         BuildCommands.SubmitBuild command = BuildCommands.SubmitBuild.fromRequest(
                 key, dataset, request, node.scheduler().getEpochMillis());
@@ -49,6 +54,16 @@ final class NodeBuildApi implements BuildApi {
                 command.partitionCount(),
                 command.plan().withoutDefaults());
         return node.getCatalog().requireBuild(buildId).toStatus();
+    }
+
+    private void checkFeatureLevel(@Nullable ExecutionPlan plan) {
+        if (plan != null
+                && plan.standbyFilter() != null
+                && catalogClient.readLatest().resolveFeatureLevel() < FeatureLevels.LEVEL_2) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "plan.standby_filter needs feature level 2; omit it, or run 'gngtree cluster finalize-upgrade' first");
+        }
     }
 
     @Override

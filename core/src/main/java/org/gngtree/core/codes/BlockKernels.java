@@ -44,8 +44,11 @@ interface BlockKernels {
     /** Stores, from {@code points[offset]} on, the 16 coordinates of stage 0 of each of the {@link #PROJECTED_ROW_COUNT} rows at {@code rowOffsets}. */
     void projectRows(CodeBasis basis, float[] values, int[] rowOffsets, float[] points, int offset);
 
-    /** Stores one column's cells plus {@link #ROUNDING_BIAS}, and adds the squared distances from their centres to {@code squaredErrors}. */
+    /** Stores one column's cells plus {@link #ROUNDING_BIAS}, replaces the column by the offsets of their centres from it, and adds the squared offsets to {@code squaredErrors}. */
     void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors);
+
+    /** Stores each lane's largest magnitude in the first {@code columnCount} of the finite {@code columns}. */
+    void findMaxMagnitudes(float[] columns, int columnCount, float[] magnitudes);
 
     /** Stores the codes of the {@code cells} from {@link #quantizeColumn} in row order, from {@code codes[offset]} on. */
     void encodeColumn(float[] cells, byte[] codes, int offset);

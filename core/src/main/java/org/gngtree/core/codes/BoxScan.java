@@ -8,7 +8,7 @@ import org.gngtree.core.filter.ReferenceDistance;
 /**
  * Filters rows by a box if the basis is a permutation, or else by the ball around it,
  * and decodes the remaining blocks. A row is excluded if its decoded point, rotated back, is
- * farther outside an interval than the row's error. One axis of a block costs as much as all axes of one row, so a block is first
+ * farther outside an interval than the row's axis error. One axis of a block costs as much as all axes of one row, so a block is first
  * tested on the few axes that excluded the most rows of earlier blocks, and only the remaining rows on all axes.
  */
 final class BoxScan extends ProbeScan {
@@ -41,7 +41,9 @@ final class BoxScan extends ProbeScan {
                 ? 0
                 : Math.sqrt(ReferenceDistance.computeSquaredDistance(lower, upper, 0)) / 2;
         maxDecodedNorm = segment.grid.computeMaxNorm();
-        float maxCoordinate = maxDecodedNorm + addMargin(CodeSegment.MAX_FINITE_ERROR, maxDecodedNorm);
+        float maxCoordinate = maxDecodedNorm
+                + CodeSegment.MAX_FINITE_ERROR
+                + CodeSegment.computeMargin(CodeSegment.MAX_FINITE_ERROR, maxDecodedNorm);
         boundedAxes = IntStream.range(0, lower.length)
                 .filter(axis -> lower[axis] >= -maxCoordinate || upper[axis] <= maxCoordinate)
                 .toArray();
@@ -63,7 +65,7 @@ final class BoxScan extends ProbeScan {
         }
         for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
             int row = Long.numberOfTrailingZeros(remaining);
-            errors[BlockKernels.getLane(row)] = addMargin(segment.getError(firstRow + row), maxDecodedNorm);
+            errors[BlockKernels.getLane(row)] = segment.computeAxisBound(firstRow + row, maxDecodedNorm);
         }
         float[] block = tile.decodeBlock(blockInTile);
         long survivors = testSelectiveAxes(block, rows);
@@ -81,11 +83,6 @@ final class BoxScan extends ProbeScan {
                 survivors &= ~findOutsideRows(block, axis);
             }
         }
-    }
-
-    /** Widens the error of a row by the rounding of its rotation and of the inverse. */
-    static float addMargin(float error, float maxDecodedNorm) {
-        return error + SegmentScanner.RELATIVE_MARGIN * (maxDecodedNorm + error);
     }
 
     /** Returns the remaining rows. An axis that excludes more than its predecessor changes rank with it. */

@@ -21,7 +21,7 @@ public final class CodeBasis {
     final boolean isPermutation;
 
     /** The transpose of each group. */
-    private final float[] inverseWeights;
+    final float[] inverseWeights;
 
     CodeBasis(int dimension, float[] weights) {
         this.dimension = dimension;

@@ -57,6 +57,9 @@ public final class CodeSegment {
 
     private final byte[] errors;
 
+    /** Like {@link #errors}, in the maximum norm of the input axes. Empty if the file has none. */
+    private byte[] axisErrors = {};
+
     /** The serialized part of an array. */
     private record Section(byte[] bytes, int offset, int size) {}
 
@@ -69,6 +72,7 @@ public final class CodeSegment {
         blockCount = Math.ceilDiv(rowCount, BLOCK_ROW_COUNT);
         stageCount = Math.ceilDiv(basis.dimension, STAGE_AXIS_COUNT);
         errors = new byte[rowCount];
+
         boxes = new byte[2 * getAxisCount(0) * blockCount + BLOCK_ROW_COUNT];
         byte[][] columns = new byte[stageCount][];
         Arrays.setAll(
@@ -125,6 +129,23 @@ public final class CodeSegment {
         return segment;
     }
 
+    /**
+     * Returns an error byte for each row that bounds the offset of its decoded point on every input axis. At 64 dimensions that is under half of their distance. {@link #toBytes} omits these bytes, and the caller must not modify them.
+     */
+    public byte[] getAxisErrorBytes() {
+        return axisErrors;
+    }
+
+    /** Reads the result of {@link #getAxisErrorBytes}. Call it before the segment is shared. */
+    public void readAxisErrors(ByteBuffer buffer) {
+        allocateAxisErrors();
+        buffer.get(axisErrors);
+    }
+
+    void allocateAxisErrors() {
+        axisErrors = new byte[errors.length];
+    }
+
     public int getRowCount() {
         return errors.length;
     }
@@ -141,6 +162,7 @@ public final class CodeSegment {
         };
         return (isGridShared ? 0 : 3L * (Float.BYTES * grid.steps().length + ARRAY_OVERHEAD_BYTES))
                 + errors.length
+                + axisErrors.length
                 + boxes.length
                 + columnBytes;
     }
@@ -210,15 +232,38 @@ public final class CodeSegment {
 
     /** Returns an upper bound, possibly infinite, of the computed distance between a rotated row and its decoded point. */
     float getError(int row) {
-        int code = Byte.toUnsignedInt(errors[row]);
+        return decodeError(errors[row]);
+    }
+
+    /** Returns an upper bound, possibly infinite, of the difference on any input axis between a normalized row and its restored decoded point. */
+    float computeAxisBound(int row, float maxDecodedNorm) {
+        float error = getError(row);
+        return (axisErrors.length == 0 ? error : decodeError(axisErrors[row])) + computeMargin(error, maxDecodedNorm);
+    }
+
+    /** Covers the rounding of a rotation and of its inverse, which grows with the Euclidean norms. */
+    static float computeMargin(float error, float maxDecodedNorm) {
+        return SegmentScanner.RELATIVE_MARGIN * (maxDecodedNorm + error);
+    }
+
+    private static float decodeError(byte errorByte) {
+        int code = Byte.toUnsignedInt(errorByte);
         return code == INFINITE_ERROR
                 ? Float.POSITIVE_INFINITY
                 : Float.intBitsToFloat((code + ERROR_BASE) << ERROR_SHIFT);
     }
 
     void setError(int row, float error) {
+        errors[row] = encodeError(error);
+    }
+
+    void setAxisError(int row, float error) {
+        axisErrors[row] = encodeError(error);
+    }
+
+    private static byte encodeError(float error) {
         int code = (Float.floatToRawIntBits(error) >> ERROR_SHIFT) + 1 - ERROR_BASE;
-        errors[row] = (byte) Math.min(Math.max(code, 0), INFINITE_ERROR);
+        return (byte) Math.min(Math.max(code, 0), INFINITE_ERROR);
     }
 
     private int getBlockCount(int run) {

@@ -58,7 +58,17 @@ final class ScalarBlockKernels implements BlockKernels {
             int cell = grid.findCell(axis, coordinate);
             cells[lane] = cell + ROUNDING_BIAS;
             float error = grid.computeCoordinate(axis, cell - CodeGrid.CENTRE_OFFSET) - coordinate;
+            rotated[axis * BLOCK_ROW_COUNT + lane] = error;
             squaredErrors[lane] = Math.fma(error, error, squaredErrors[lane]);
+        }
+    }
+
+    @Override
+    public void findMaxMagnitudes(float[] columns, int columnCount, float[] magnitudes) {
+        Arrays.fill(magnitudes, 0);
+        for (int index = 0; index < columnCount * BLOCK_ROW_COUNT; index++) {
+            magnitudes[index % BLOCK_ROW_COUNT] =
+                    Math.max(magnitudes[index % BLOCK_ROW_COUNT], Math.abs(columns[index]));
         }
     }
 

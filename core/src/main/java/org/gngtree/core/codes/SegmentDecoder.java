@@ -38,7 +38,7 @@ public final class SegmentDecoder implements AutoCloseable {
             point[axis] = Float.isFinite(value) ? value : Math.copySign(Float.MAX_VALUE, value);
             maxMagnitudeBits = Math.max(maxMagnitudeBits, Float.floatToRawIntBits(point[axis]) & Integer.MAX_VALUE);
         }
-        error = BoxScan.addMargin(segment.getError(row), maxDecodedNorm) * inverseScale
+        error = segment.computeAxisBound(row, maxDecodedNorm) * inverseScale
                 + Math.ulp(Float.intBitsToFloat(maxMagnitudeBits));
         return point;
     }

@@ -27,8 +27,13 @@ public final class SegmentEncoder {
     private final float[] rotated;
     private final float[] squaredErrors = new float[BLOCK_ROW_COUNT];
     private final byte[] unpackedCodes = new byte[BLOCK_ROW_COUNT];
+    private final float[] axisErrors = new float[BLOCK_ROW_COUNT];
     private final float[] cells = new float[BLOCK_ROW_COUNT];
     private final RowSorter sorter = new RowSorter();
+
+    /** The offsets of a block's decoded points from its rows, along the input axes. Empty unless the segment gets axis errors. */
+    private float[] inputOffsets = {};
+
     private int addedRowCount;
 
     SegmentEncoder(CodeSegment segment) {
@@ -83,6 +88,12 @@ public final class SegmentEncoder {
         Arrays.sort(squaredDistances);
         int median = sampleRows.length / 2;
         return Math.sqrt(squaredErrors[median] / squaredDistances[median]) / codebook.normalization.scale();
+    }
+
+    /** Makes the segment store {@link CodeSegment#getAxisErrorBytes}, which takes a second rotation. Call it before {@link #addRows}. */
+    public void enableAxisErrors() {
+        inputOffsets = new float[rotated.length];
+        segment.allocateAxisErrors();
     }
 
     /** Encodes the next rows of the segment. */
@@ -170,6 +181,13 @@ public final class SegmentEncoder {
         for (int row = 0; row < rowCount; row++) {
             segment.setError(firstRow + row, (float) Math.sqrt(squaredErrors[BlockKernels.getLane(row)]));
         }
+        if (inputOffsets.length > 0) {
+            multiplyColumns(segment.basis.inverseWeights, rotated, inputOffsets);
+            KERNELS.findMaxMagnitudes(inputOffsets, dimension, axisErrors);
+            for (int row = 0; row < rowCount; row++) {
+                segment.setAxisError(firstRow + row, axisErrors[BlockKernels.getLane(row)]);
+            }
+        }
     }
 
     private void loadRow(RowBlock rows, int row, int lane) {
@@ -184,11 +202,13 @@ public final class SegmentEncoder {
 
     private void rotateBlock() {
         KERNELS.transposeBlock(normalizedRows, normalizedColumns);
-        CodeBasis basis = segment.basis;
+        multiplyColumns(segment.basis.weights, normalizedColumns, rotated);
+    }
+
+    private void multiplyColumns(float[] weights, float[] columns, float[] products) {
         for (int output = 0; output < dimension; output += BlockKernels.OUTPUT_COUNT) {
             int firstAxis = output - output % GROUP_AXIS_COUNT;
-            KERNELS.rotateColumns(
-                    basis.weights, normalizedColumns, firstAxis, basis.getGroupEnd(firstAxis), output, rotated);
+            KERNELS.rotateColumns(weights, columns, firstAxis, segment.basis.getGroupEnd(firstAxis), output, products);
         }
     }
 

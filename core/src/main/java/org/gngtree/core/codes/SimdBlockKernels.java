@@ -184,7 +184,23 @@ final class SimdBlockKernels implements BlockKernels {
             FloatVector position = biasedCell.sub(bias).sub(centreOffset);
             FloatVector error =
                     position.abs().fma(curvature, step).mul(position).sub(coordinate);
+            error.intoArray(rotated, axis * BLOCK_ROW_COUNT + lane);
             error.fma(error, FloatVector.fromArray(FLOATS, squaredErrors, lane)).intoArray(squaredErrors, lane);
+        }
+    }
+
+    @Override
+    public void findMaxMagnitudes(float[] columns, int columnCount, float[] magnitudes) {
+        for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += 2 * LANE_COUNT) {
+            FloatVector low = FloatVector.zero(FLOATS);
+            FloatVector high = low;
+            for (int offset = lane; offset < columnCount * BLOCK_ROW_COUNT; offset += BLOCK_ROW_COUNT) {
+                low = low.max(FloatVector.fromArray(FLOATS, columns, offset).abs());
+                high = high.max(FloatVector.fromArray(FLOATS, columns, offset + LANE_COUNT)
+                        .abs());
+            }
+            low.intoArray(magnitudes, lane);
+            high.intoArray(magnitudes, lane + LANE_COUNT);
         }
     }
 

@@ -66,7 +66,7 @@ final class SearchWarmUp {
         List<Subtree> subtrees = List.of(createSubtree(true), createSubtree(true), createSubtree(false));
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try {
-            ShardContent content = ShardContent.create(IndexFormat.RELOCATABLE, subtrees, ColumnEncoder.NONE);
+            ShardContent content = ShardContent.create(IndexFormat.AXIS_ERRORS, subtrees, ColumnEncoder.NONE);
             ByteArrayOutputStream cells = new ByteArrayOutputStream();
             for (int index = 0; index < WRITE_COUNT; index++) {
                 file.reset();

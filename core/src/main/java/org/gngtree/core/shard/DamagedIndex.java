@@ -17,7 +17,7 @@ public final class DamagedIndex {
     public DamagedIndex(ByteSource source, String instanceId, IndexFormat format) throws IOException {
         summary = format == IndexFormat.MONOLITHIC
                 ? readMonolithicFile(source, instanceId)
-                : readRelocatableFile(source, instanceId);
+                : readRelocatableFile(source, instanceId, format);
     }
 
     private ShardSummary readMonolithicFile(ByteSource source, String instanceId) throws IOException {
@@ -35,8 +35,9 @@ public final class DamagedIndex {
         return ShardSummary.fromBytes(reader.readFrame());
     }
 
-    private ShardSummary readRelocatableFile(ByteSource source, String instanceId) throws IOException {
-        IndexDirectory directory = IndexDirectory.readFrom(source, instanceId);
+    private ShardSummary readRelocatableFile(ByteSource source, String instanceId, IndexFormat format)
+            throws IOException {
+        IndexDirectory directory = IndexDirectory.readFrom(source, instanceId, format);
         int dimension =
                 ShardShape.fromSummaries(directory.summary().decodeSubtrees()).dimension();
         int row = 0;

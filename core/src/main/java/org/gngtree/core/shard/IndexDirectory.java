@@ -14,7 +14,7 @@ import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.io.SectionWriter;
 
 /**
- * The end of a file of {@link IndexFormat#RELOCATABLE}: a frame with the summary, a frame with the entries, and a footer with the int64
+ * The end of a file since {@link IndexFormat#RELOCATABLE}: a frame with the summary, a frame with the entries, and a footer with the int64
  * position of the first.
  *
  * <p>An entry locates its codebook and its tree, each by int64 key, position and size. Its int64 attribute checksum and int32 column
@@ -23,9 +23,14 @@ import org.gngtree.core.io.SectionWriter;
  * @param entries one for each subtree
  */
 public record IndexDirectory(ShardSummary summary, List<Entry> entries) {
-    /** Reads the directory, and checks nothing else of the file. */
+    /** Reads the header and the directory, and checks nothing else of the file. */
     public static IndexDirectory readFrom(ByteSource source, String instanceId) throws IOException {
-        FileHeader header = IndexFormat.RELOCATABLE.createHeader(instanceId);
+        return readFrom(source, instanceId, IndexFormat.readFormat(source));
+    }
+
+    /** Like the method above, for a file whose header may be damaged. */
+    static IndexDirectory readFrom(ByteSource source, String instanceId, IndexFormat format) throws IOException {
+        FileHeader header = format.createHeader(instanceId);
         long position = Buffers.wrap(
                         SectionReader.openAtPosition(source, header, 0).readFooter(Long.BYTES))
                 .getLong();

@@ -10,7 +10,10 @@ public enum IndexFormat {
     MONOLITHIC(1),
 
     /** Independent parts and an {@link IndexDirectory}. See {@link IndexWriter}. */
-    RELOCATABLE(2);
+    RELOCATABLE(2),
+
+    /** Adds a byte per row that makes boxes selective without exact cells. See journal/standby-filters.md. */
+    AXIS_ERRORS(3);
 
     private final int formatVersion;
 
@@ -20,12 +23,21 @@ public enum IndexFormat {
 
     /** Returns whether a file has the attributes of its rows. */
     public boolean hasColumns() {
-        return this == RELOCATABLE;
+        return this != MONOLITHIC;
     }
 
     /** Returns the format that is closest to the version in the header. {@link FileHeader#checkFile} refuses an unknown version. */
     static IndexFormat readFormat(ByteSource source) throws IOException {
-        return FileHeader.readHeader(source).formatVersion() < RELOCATABLE.formatVersion ? MONOLITHIC : RELOCATABLE;
+        return findClosestFormat(FileHeader.readHeader(source).formatVersion());
+    }
+
+    static IndexFormat findClosestFormat(int formatVersion) {
+        return values()[Math.clamp(formatVersion, 1, values().length) - 1];
+    }
+
+    /** Returns the version in the file's header, which is also that of its {@link ShardSummary}. */
+    int getFormatVersion() {
+        return formatVersion;
     }
 
     FileHeader createHeader(String instanceId) {

@@ -16,7 +16,7 @@ import org.gngtree.core.io.ReadAheadSource;
 import org.gngtree.core.io.SectionReader;
 
 /**
- * Where a file of {@link IndexFormat#RELOCATABLE} has the bytes that belong to single rows, in file order.
+ * Where a file since {@link IndexFormat#RELOCATABLE} has the bytes that belong to single rows, in file order.
  *
  * @param dimension of the rows
  */

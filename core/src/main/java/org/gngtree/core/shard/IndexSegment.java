@@ -56,12 +56,16 @@ public final class IndexSegment implements CodedRows {
         codePosition = reader.getPayloadPosition();
         byte[] codeBytes = reader.readFrame();
         codes = codedLeaves.isEmpty() ? null : CodeSegment.fromBytes(codebook, codeBytes);
+        int leafByteCount = leafBytes.position();
+        if (codes != null && leafBytes.hasRemaining()) {
+            codes.readAxisErrors(leafBytes);
+        }
         endRows = codedLeaves.stream().mapToInt(IndexNode::getEndRow).toArray();
         endCodeIndexes = codedLeaves.stream().mapToInt(IndexNode::rowCount).toArray();
         for (int leaf = 1; leaf < endCodeIndexes.length; leaf++) {
             endCodeIndexes[leaf] += endCodeIndexes[leaf - 1];
         }
-        exactLeafBytes = leafBytes.capacity()
+        exactLeafBytes = leafByteCount
                 + exactLeaves.size()
                         * estimateLeafOverheadBytes(codebook.getBasis().getDimension());
     }

@@ -98,7 +98,7 @@ final class IndexSubtreeWriter {
 
     /**
      * Writes a frame that has for each leaf uint8 0, or 1 and its {@link ExactRows}, and a frame with the {@link
-     * CodeSegment} of the former leaves, which is empty if there are none.
+     * CodeSegment} of the former leaves, which is empty if there are none. In {@link IndexFormat#AXIS_ERRORS}, the first frame ends with their {@link CodeSegment#getAxisErrorBytes}.
      */
     private void writeSegment(SegmentSpan segment, SectionWriter writer) throws IOException {
         List<IndexNode> leaves = segment.listLeaves();
@@ -118,12 +118,18 @@ final class IndexSubtreeWriter {
                 leafBytes.writeBytes(exactBytes);
             }
         }
-        writer.writeFrame(leafBytes.toByteArray());
         SegmentEncoder encoder =
                 codedRows.position() == 0 ? null : startEncoder(Arrays.copyOf(codedRows.array(), codedRows.position()));
+        if (encoder != null && format == IndexFormat.AXIS_ERRORS) {
+            encoder.enableAxisErrors();
+        }
         for (int index = 0; index < leaves.size(); index++) {
             addLeaf(leaves.get(index), isCoded[index] ? encoder : null);
         }
+        if (encoder != null && format == IndexFormat.AXIS_ERRORS) {
+            leafBytes.writeBytes(encoder.getSegment().getAxisErrorBytes());
+        }
+        writer.writeFrame(leafBytes.toByteArray());
         writer.writeFrame(encoder == null ? new byte[0] : encoder.getSegment().toBytes());
     }
 

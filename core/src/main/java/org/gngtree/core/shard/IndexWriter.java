@@ -30,7 +30,6 @@ import org.gngtree.core.tree.TreeNode;
  * <p>{@link MonolithicIndex} describes the format of builds that a release before 0.5.0 started.
  */
 public final class IndexWriter {
-    private static final IndexFormat FORMAT = IndexFormat.RELOCATABLE;
 
     /** The row order and the ids of a subtree, and the ids of the row file. */
     private static final int ORDER_BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
@@ -41,15 +40,17 @@ public final class IndexWriter {
     /** A segment's codes and their frame, each of at most one byte per value. */
     private static final int ENCODED_BYTES_PER_VALUE = 2;
 
+    private final IndexFormat format;
     private final SectionWriter writer;
     private final Map<Long, IndexDirectory.Part> codebookPartsByHash = new HashMap<>();
     private final List<IndexDirectory.Entry> entries = new ArrayList<>();
     private final List<SubtreeSummary> summaries = new ArrayList<>();
     private long rowChecksum;
 
-    /** Writes the header of a file of {@link IndexFormat#RELOCATABLE}. */
-    public IndexWriter(OutputStream output, String instanceId) throws IOException {
-        writer = new SectionWriter(output, FORMAT.createHeader(instanceId));
+    /** Writes the header. {@code format} must not be {@link IndexFormat#MONOLITHIC}. */
+    public IndexWriter(OutputStream output, String instanceId, IndexFormat format) throws IOException {
+        this.format = format;
+        writer = new SectionWriter(output, format.createHeader(instanceId));
     }
 
     /** Returns the memory that {@link #write} takes beside {@code subtrees}: a copy of a leaf or of the basis sample, one encoded segment, and the row order. */
@@ -72,7 +73,11 @@ public final class IndexWriter {
     /** Writes a whole file without attributes. */
     public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)
             throws IOException {
-        return write(output, instanceId, ShardContent.create(FORMAT, subtrees, ColumnEncoder.NONE), _ -> {});
+        return write(
+                output,
+                instanceId,
+                ShardContent.create(IndexFormat.AXIS_ERRORS, subtrees, ColumnEncoder.NONE),
+                _ -> {});
     }
 
     /** Writes a whole file in the format of {@code content}. See {@link #addSubtree}. */
@@ -81,7 +86,7 @@ public final class IndexWriter {
         if (content.format() == IndexFormat.MONOLITHIC) {
             return MonolithicIndex.writeFile(output, instanceId, content, rowSink);
         }
-        IndexWriter file = new IndexWriter(output, instanceId);
+        IndexWriter file = new IndexWriter(output, instanceId, content.format());
         for (int index = 0; index < content.subtrees().size(); index++) {
             file.addSubtree(
                     content.subtrees().get(index), content.codebooks().get(index), content.columnEncoder(), rowSink);
@@ -107,7 +112,7 @@ public final class IndexWriter {
                         codebook.getHash(),
                         subtree.root().rowCount())
                 .contentKey();
-        IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(FORMAT, subtree, codebook, rowSink);
+        IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(format, subtree, codebook, rowSink);
         IndexDirectory.Part treePart = writePart(key, () -> summaries.add(subtreeWriter.writeFrames(writer)));
         rowChecksum += subtreeWriter.getRowChecksum();
         SubtreeColumns attributes = subtreeWriter.encodeColumns(columnEncoder);
@@ -123,7 +128,7 @@ public final class IndexWriter {
         long attributeChecksum = entries.stream()
                 .mapToLong(IndexDirectory.Entry::attributeChecksum)
                 .sum();
-        ShardSummary summary = ShardSummary.create(FORMAT, summaries, rowChecksum, attributeChecksum);
+        ShardSummary summary = ShardSummary.create(format, summaries, rowChecksum, attributeChecksum);
         new IndexDirectory(summary, entries).writeTo(writer);
         return summary;
     }

@@ -59,15 +59,16 @@ public final class ShardIndex {
      */
     public static ShardIndex open(ByteSource source, String instanceId) throws IOException {
         try (ByteSource buffered = new ReadAheadSource(source)) {
-            return IndexFormat.readFormat(buffered) == IndexFormat.MONOLITHIC
+            IndexFormat format = IndexFormat.readFormat(buffered);
+            return format == IndexFormat.MONOLITHIC
                     ? MonolithicIndex.readFile(buffered, instanceId)
-                    : readParts(buffered, instanceId);
+                    : readParts(buffered, instanceId, format);
         }
     }
 
-    private static ShardIndex readParts(ByteSource source, String instanceId) throws IOException {
-        IndexFormat.RELOCATABLE.createHeader(instanceId).checkFile(source);
-        IndexDirectory directory = IndexDirectory.readFrom(source, instanceId);
+    private static ShardIndex readParts(ByteSource source, String instanceId, IndexFormat format) throws IOException {
+        format.createHeader(instanceId).checkFile(source);
+        IndexDirectory directory = IndexDirectory.readFrom(source, instanceId, format);
         Map<IndexDirectory.Part, Codebook> codebooks = new HashMap<>();
         List<IndexSubtree> subtrees = new ArrayList<>();
         int firstRow = 0;

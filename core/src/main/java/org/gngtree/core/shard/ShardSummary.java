@@ -11,33 +11,30 @@ import org.jspecify.annotations.Nullable;
 
 /** What the manifest records of one shard. It stays in its serialized form, which takes 252 bytes per subtree at dimension 64. */
 public final class ShardSummary {
-    private static final int VERSION_INITIAL = 1;
-
-    /** For {@link IndexFormat#RELOCATABLE}. Adds the attribute checksum and the codebook hashes. */
-    private static final int VERSION_WITH_CODEBOOKS = 2;
 
     private static final int SUBTREE_SCALAR_SIZE = TreeHash.SIZE_BYTES + 3 * Integer.BYTES;
 
     private final byte[] bytes;
+    private final IndexFormat format;
     private final long rowCount;
     private final long rowChecksum;
     private final long attributeChecksum;
     private final int subtreeOffset;
 
     private ShardSummary(byte[] bytes) {
-        ByteBuffer buffer = Buffers.wrapVersioned(
-                bytes, "shard summary", bytes[0] == VERSION_INITIAL ? VERSION_INITIAL : VERSION_WITH_CODEBOOKS);
+        format = IndexFormat.findClosestFormat(Byte.toUnsignedInt(bytes[0]));
+        ByteBuffer buffer = Buffers.wrapVersioned(bytes, "shard summary", format.getFormatVersion());
         this.bytes = bytes;
         this.rowCount = buffer.getLong();
         this.rowChecksum = buffer.getLong();
-        this.attributeChecksum = bytes[0] == VERSION_INITIAL ? 0 : buffer.getLong();
+        this.attributeChecksum = format == IndexFormat.MONOLITHIC ? 0 : buffer.getLong();
         this.subtreeOffset = buffer.position();
     }
 
     /**
-     * Layout: uint8 version, int64 row count, int64 row checksum, int32 dimension, int32 subtree count, the float32 lower
+     * Layout: uint8 version of the index format, int64 row count, int64 row checksum, int32 dimension, int32 subtree count, the float32 lower
      * and upper bounds of the shard. For each subtree: its hash, int32 row count, leaf count and maximum leaf size, and its
-     * region on the {@link RegionGrid} of the shard's bounds. Version 2 has an int64 after the row checksum and after each region.
+     * region on the {@link RegionGrid} of the shard's bounds. From version 2, the int64 attribute checksum follows the row checksum, and the int64 codebook hash each region.
      */
     public static ShardSummary create(
             IndexFormat format, List<SubtreeSummary> subtrees, long rowChecksum, long attributeChecksum) {
@@ -53,29 +50,26 @@ public final class ShardSummary {
                 + 2 * dimension * Float.BYTES
                 + subtrees.size() * (SUBTREE_SCALAR_SIZE + grid.getRegionSize())
                 + (isInitial ? 0 : (1 + subtrees.size()) * Long.BYTES);
-        return new ShardSummary(Buffers.encodeVersioned(
-                isInitial ? VERSION_INITIAL : VERSION_WITH_CODEBOOKS, size, buffer -> {
-                    buffer.putLong(subtrees.stream()
-                                    .mapToLong(SubtreeSummary::rowCount)
-                                    .sum())
-                            .putLong(rowChecksum);
-                    if (!isInitial) {
-                        buffer.putLong(attributeChecksum);
-                    }
-                    buffer.putInt(dimension).putInt(subtrees.size());
-                    Buffers.putFloats(buffer, extent.lower());
-                    Buffers.putFloats(buffer, extent.upper());
-                    for (SubtreeSummary subtree : subtrees) {
-                        buffer.put(subtree.hash())
-                                .putInt(subtree.rowCount())
-                                .putInt(subtree.leafCount())
-                                .putInt(subtree.maxLeafSize());
-                        grid.writeRegion(subtree.region(), buffer);
-                        if (!isInitial) {
-                            buffer.putLong(subtree.codebookHash());
-                        }
-                    }
-                }));
+        return new ShardSummary(Buffers.encodeVersioned(format.getFormatVersion(), size, buffer -> {
+            buffer.putLong(subtrees.stream().mapToLong(SubtreeSummary::rowCount).sum())
+                    .putLong(rowChecksum);
+            if (!isInitial) {
+                buffer.putLong(attributeChecksum);
+            }
+            buffer.putInt(dimension).putInt(subtrees.size());
+            Buffers.putFloats(buffer, extent.lower());
+            Buffers.putFloats(buffer, extent.upper());
+            for (SubtreeSummary subtree : subtrees) {
+                buffer.put(subtree.hash())
+                        .putInt(subtree.rowCount())
+                        .putInt(subtree.leafCount())
+                        .putInt(subtree.maxLeafSize());
+                grid.writeRegion(subtree.region(), buffer);
+                if (!isInitial) {
+                    buffer.putLong(subtree.codebookHash());
+                }
+            }
+        }));
     }
 
     public long getRowCount() {
@@ -94,7 +88,7 @@ public final class ShardSummary {
 
     /** Returns the format of the shard's index file. */
     public IndexFormat getFormat() {
-        return bytes[0] == VERSION_INITIAL ? IndexFormat.MONOLITHIC : IndexFormat.RELOCATABLE;
+        return format;
     }
 
     /** Decodes the subtrees' summaries, in the order of the shard's tree node ids. Their regions are rounded outward. */

@@ -3,6 +3,7 @@ package org.gngtree.core.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,8 +79,40 @@ public class CodeSoundnessTest {
 
     private static CodeSegment encodeWithCodebook(Codebook codebook, RowBlock rows) {
         SegmentEncoder encoder = new SegmentEncoder(new CodeSegment(codebook, true, rows.getRowCount()));
+        encoder.enableAxisErrors();
         encoder.addRows(rows);
-        return CodeSegment.fromBytes(codebook, encoder.getSegment().toBytes());
+        CodeSegment segment =
+                CodeSegment.fromBytes(codebook, encoder.getSegment().toBytes());
+        segment.readAxisErrors(ByteBuffer.wrap(encoder.getSegment().getAxisErrorBytes()));
+        return segment;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void axisErrorBoundsEveryDecodedValue(InputKind kind) {
+        SplittableRandom random = new SplittableRandom(kind.ordinal());
+        for (int dimension : new int[] {1, 17, 64, 130}) {
+            RowBlock rows = RowBlock.wrap(dimension, 0, kind.generateValues(random, 1100, dimension));
+            for (InputKind trainingKind : InputKind.values()) {
+                Codebook codebook = Codebook.trainCodebook(
+                        trainingKind == kind
+                                ? rows
+                                : RowBlock.wrap(dimension, 0, trainingKind.generateValues(random, 100, dimension)));
+                try (SegmentDecoder decoder = new SegmentDecoder(encodeWithCodebook(codebook, rows))) {
+                    for (int row = 0; row < rows.getRowCount(); row++) {
+                        assertThat(measureMaxDifference(copyRow(rows, row), decoder.decodeNextRow()))
+                                .isLessThanOrEqualTo(decoder.getError());
+                    }
+                }
+            }
+        }
+    }
+
+    private static double measureMaxDifference(float[] row, float[] point) {
+        return IntStream.range(0, row.length)
+                .mapToDouble(axis -> Math.abs((double) row[axis] - point[axis]))
+                .max()
+                .orElseThrow();
     }
 
     @Test

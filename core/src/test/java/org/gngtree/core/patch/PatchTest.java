@@ -68,6 +68,20 @@ class PatchTest {
         assertThat(applyPatch(encodePatch(file, base).orElseThrow(), base)).isEqualTo(file);
     }
 
+    /** The first build after an upgrade has a base without axis errors. */
+    @ParameterizedTest
+    @EnumSource(names = {"RELOCATABLE", "AXIS_ERRORS"})
+    void patchRestoresTheAxisErrors(IndexFormat baseFormat) throws IOException {
+        RowBlock rows = generateRows(6000, 64);
+        byte[] base = writeFile(ShardContent.create(
+                baseFormat, buildContent(selectRows(rows, row -> row % 20 != 0)).subtrees(), ColumnEncoder.NONE));
+        byte[] file = writeFile(readCodebooks(base)
+                .replaceFitting(ShardContent.create(
+                        IndexFormat.AXIS_ERRORS, buildContent(rows).subtrees(), ColumnEncoder.NONE)));
+
+        assertThat(applyPatch(encodePatch(file, base).orElseThrow(), base)).isEqualTo(file);
+    }
+
     @Test
     void fileWithNewCodebooksHasNoPatch() throws IOException {
         RowBlock rows = generateRows(6000, 64);

@@ -60,6 +60,14 @@ class IndexFormatTest {
     }
 
     @Test
+    void formatThreeKeepsItsBytes() throws IOException {
+        byte[] file = writeFile(IndexFormat.AXIS_ERRORS, SUBTREES);
+
+        assertThat(Checksums.computeCrc(file, 0, file.length)).isEqualTo(-695977860);
+        assertThat(openFile(file).getFormat()).isEqualTo(IndexFormat.AXIS_ERRORS);
+    }
+
+    @Test
     void columnsHaveTheRowOrderOfTheIndex() throws IOException {
         byte[] file = writeFile(IndexFormat.RELOCATABLE, SUBTREES);
         ShardIndex index = openFile(file);
@@ -112,7 +120,7 @@ class IndexFormatTest {
         List<byte[]> parts = new ArrayList<>();
         for (List<Subtree> subtrees : List.of(SUBTREES, SUBTREES.subList(1, 2))) {
             ByteArrayOutputStream output = new ByteArrayOutputStream();
-            IndexWriter writer = new IndexWriter(output, TestIndex.INSTANCE_ID);
+            IndexWriter writer = new IndexWriter(output, TestIndex.INSTANCE_ID, IndexFormat.AXIS_ERRORS);
             for (Subtree subtree : subtrees) {
                 writer.addSubtree(subtree, codebook, ID_ENCODER, _ -> {});
             }

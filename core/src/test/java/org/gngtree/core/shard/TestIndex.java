@@ -80,7 +80,7 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
     }
 
     public static ShardContent createContent(List<Subtree> shardSubtrees) {
-        return ShardContent.create(IndexFormat.RELOCATABLE, shardSubtrees, ColumnEncoder.NONE);
+        return ShardContent.create(IndexFormat.AXIS_ERRORS, shardSubtrees, ColumnEncoder.NONE);
     }
 
     /** Passes the rows to {@code sink} in the order of the index. */

@@ -3,6 +3,7 @@ package org.gngtree.cluster.build.publish;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
@@ -21,6 +22,7 @@ final class CacheFile implements AutoCloseable, ShardFileWriter.Target {
 
     private @Nullable TemporaryFile file;
     private @Nullable RowSink sink;
+    private @Nullable Blob blob;
     private boolean hasFailed;
 
     /** Creates an instance whose steps do nothing unless {@link #createFile} succeeds. */
@@ -51,13 +53,16 @@ final class CacheFile implements AutoCloseable, ShardFileWriter.Target {
         tryStep(TemporaryFile::finishOutput);
     }
 
-    void commitFile() {
+    /** Returns the stored file, or null after a failure. */
+    @Nullable
+    Blob commitFile() {
         tryStep(target -> {
-            target.commitAs(name);
+            blob = target.commitAs(name);
             if (isCached) {
                 store.getCachedNames().add(name);
             }
         });
+        return blob;
     }
 
     @Override

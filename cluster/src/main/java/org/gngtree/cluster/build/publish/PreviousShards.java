@@ -120,14 +120,14 @@ public final class PreviousShards {
     private Optional<Version> findVersion(Catalog catalog) {
         Build build = catalog.requireBuild(buildId);
         if (catalog.shardLayouts().containsKey(buildId)
-                || build.resolveIndexFormat() != IndexFormat.RELOCATABLE
+                || build.resolveIndexFormat() == IndexFormat.MONOLITHIC
                 || build.specification().plan().codebooks() == ExecutionPlan.Codebooks.TRAIN) {
             return Optional.empty();
         }
         Dataset dataset = catalog.requireDataset(build.specification().dataset());
         return dataset.findLatestVersion()
                 .filter(version -> version.shardCount() > 0
-                        && catalog.requireBuild(version.buildId()).resolveIndexFormat() == IndexFormat.RELOCATABLE);
+                        && catalog.requireBuild(version.buildId()).resolveIndexFormat() != IndexFormat.MONOLITHIC);
     }
 
     /** The codebook files of {@code version}. */

@@ -18,6 +18,7 @@ import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.PatchTransfer;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.ShardPlan;
@@ -38,6 +39,7 @@ public final class ShardBuilder {
             NodeContext node,
             Workspaces workspaces,
             BlobStore store,
+            BlobTransfer transfer,
             BlobReplicator replicator,
             PatchTransfer patches,
             CodebookStore codebooks,
@@ -49,7 +51,8 @@ public final class ShardBuilder {
         this.store = store;
         this.shuffle = shuffle;
         this.recorder = recorder;
-        storerServices = new ShardStorer.Services(node, store, replicator, patches, codebooks, recorder, versionLoader);
+        storerServices = new ShardStorer.Services(
+                node, store, transfer, replicator, patches, codebooks, recorder, versionLoader);
         workspaces.registerHandler(ShardRequest.METHOD, this::handleRequest);
     }
 

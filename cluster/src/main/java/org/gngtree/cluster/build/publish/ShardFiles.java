@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.publish;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
@@ -17,6 +18,7 @@ import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index, row and cell file of a shard on a worker. Only a failure of the index file is an error. Not thread-safe.
@@ -73,10 +75,10 @@ public final class ShardFiles implements AutoCloseable {
         }
     }
 
-    /** Stores the row file and the cell file, as far as they were written. */
-    public void commitCacheFiles() {
+    /** Stores the row file and the cell file, as far as they were written. Returns the cell file, or null without one. */
+    public @Nullable Blob commitCacheFiles() {
         rowFile.commitFile();
-        cellFile.commitFile();
+        return cellFile.commitFile();
     }
 
     @Override

@@ -1,11 +1,13 @@
 package org.gngtree.cluster.build.publish;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.workspace.BuildColumns;
 import org.gngtree.cluster.build.workspace.BuildInput;
 import org.gngtree.cluster.build.workspace.BuildSizing;
@@ -20,6 +22,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.FileImage;
 import org.gngtree.cluster.storage.PageCacheBudget;
 import org.gngtree.cluster.storage.PatchTransfer;
@@ -39,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * then run concurrently, beside the next shard, and read the index from a {@link FileImage}. See journal/no-rereads.md. Not thread-safe.
  */
 final class ShardStorer implements AutoCloseable {
+    /** No answer needs the copy of a cell file, so a slow standby delays its shard only for this long. */
+    private static final Duration CELL_COPY_TIMEOUT = Duration.ofSeconds(10);
+
     private final Services services;
     private final NodeContext node;
     private final BlobStore store;
@@ -57,6 +63,7 @@ final class ShardStorer implements AutoCloseable {
     private @Nullable FileImage image;
     private @Nullable ShardFiles files;
     private @Nullable TemporaryFile indexFile;
+    private @Nullable Blob cellFile;
     private @Nullable CompletableFuture<Blob> replication;
 
     ShardStorer(Services services, BuildInput input, ShardRequest request) {
@@ -97,7 +104,24 @@ final class ShardStorer implements AutoCloseable {
 
     /** Returns {@code index} with its replicas. An earlier request may have stored it. */
     Blob replicateIndex(Blob index) {
-        return replication == null ? copyIndex(index, true) : Tasks.joinUnwrapped(replication);
+        Blob replicated = replication == null ? copyIndex(index, true) : Tasks.joinUnwrapped(replication);
+        if (cellFile != null && input.plan().standbyFilter() == ExecutionPlan.StandbyFilter.EXACT_CELLS) {
+            Blob source = cellFile.withReplicas(List.of(node.getName()));
+            replicated.replicas().stream().skip(1).findFirst().ifPresent(standby -> copyCellFile(source, standby));
+        }
+        return replicated;
+    }
+
+    private void copyCellFile(Blob source, String standby) {
+        recordStep(
+                "Copy cells of",
+                () -> node.tasks()
+                        .awaitDone(
+                                node.tasks()
+                                        .forkTask(() -> Tasks.tryAction(
+                                                "Copying " + source.name(),
+                                                () -> services.transfer.requestFetch(standby, source))),
+                                CELL_COPY_TIMEOUT));
     }
 
     @Override
@@ -192,7 +216,7 @@ final class ShardStorer implements AutoCloseable {
                 .forkTask(() -> image != null
                         && Tasks.tryAction(
                                 "Loading " + indexName, () -> services.versionLoader.preloadShard(indexName)));
-        Objects.requireNonNull(files).commitCacheFiles();
+        cellFile = Objects.requireNonNull(files).commitCacheFiles();
         load.join();
         return index;
     }
@@ -215,6 +239,7 @@ final class ShardStorer implements AutoCloseable {
     record Services(
             NodeContext node,
             BlobStore store,
+            BlobTransfer transfer,
             BlobReplicator replicator,
             PatchTransfer patches,
             CodebookStore codebooks,
