@@ -28,6 +28,7 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.cli.dashboard.Browser;
+import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,6 +81,38 @@ class MonitoringIT {
         assertThatThrownBy(() -> client.getTreeNode("prints", 1L, "0" + ".0".repeat(99)))
                 .hasMessageContaining("no node at path");
         assertThatThrownBy(() -> client.getTreeNode("prints", 1L, "1..-2")).hasMessageContaining("separated by dots");
+    }
+
+    @Test
+    @Order(1)
+    void clientTrustsTheAuthoritiesThatItsFileHasNow() throws Exception {
+        Path otherDirectory = directory.resolve("other");
+        CommandResult.runInProcess(
+                        "init",
+                        "--directory",
+                        otherDirectory,
+                        "--secure",
+                        "--coordinator=127.0.0.1",
+                        "--worker=127.0.0.1:7500")
+                .assertSuccess();
+        byte[] otherAuthority = Files.readAllBytes(otherDirectory.resolve("ca.pem"));
+        Path file = Files.write(directory.resolve("client-ca.pem"), otherAuthority);
+        ClientOptions options =
+                ClientOptions.create(List.of(endpoint)).withCaCertificate(file).withToken(cluster.readAdminToken());
+
+        try (GngTreeClient rotatedClient = new GngTreeClient(options)) {
+            Files.write(file, Files.readAllBytes(cluster.getCaCertificateFile()));
+            assertThat(rotatedClient.getDataset("prints").rowCount()).isEqualTo(ROW_COUNT);
+        }
+        try (GngTreeClient revokingClient = new GngTreeClient(options)) {
+            Files.write(file, otherAuthority);
+            assertThatThrownBy(revokingClient::listDatasets).hasMessageContaining("TLS handshake failed");
+        }
+        Files.write(file, Files.readAllBytes(cluster.getCaCertificateFile()));
+        try (GngTreeClient clientWithoutFile = new GngTreeClient(options)) {
+            Files.delete(file);
+            assertThat(clientWithoutFile.getDataset("prints").rowCount()).isEqualTo(ROW_COUNT);
+        }
     }
 
     @Test

@@ -1,37 +1,21 @@
 package org.gngtree.client;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 
 /** Creates the TLS context of a client. */
 final class TlsContexts {
     private TlsContexts() {}
 
-    /** Returns a context that trusts only the certificates in a PEM file. */
+    /** Returns a context that trusts only the certificates that a PEM file has at the time of each handshake. */
     static SSLContext createTrusting(Path caCertificate) {
-        try (InputStream input = Files.newInputStream(caCertificate)) {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-            }
-            if (trustStore.size() == 0) {
-                throw new IllegalArgumentException("the CA certificate file " + caCertificate + " is empty");
-            }
-            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            factory.init(trustStore);
+        try {
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, factory.getTrustManagers(), null);
+            context.init(null, new TrustManager[] {new FileTrustManager(caCertificate)}, null);
             return context;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
