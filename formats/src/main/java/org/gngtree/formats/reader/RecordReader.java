@@ -3,6 +3,7 @@ package org.gngtree.formats.reader;
 import java.io.IOException;
 import java.nio.DoubleBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.core.attributes.InvalidValueException;
@@ -17,6 +18,11 @@ public abstract class RecordReader implements RowReader {
     private final List<@Nullable Object> scalars = new ArrayList<>();
     private @Nullable ColumnBinding binding;
     private ValueColumns valueColumns = new ValueColumns(null, List.of());
+
+    /** The number of values in each vector column, for the current record and for row 0. */
+    private int[] columnLengths = new int[0];
+
+    private int[] firstColumnLengths = new int[0];
     private int valueCount;
     private int dimension;
     private long rowNumber;
@@ -49,10 +55,12 @@ public abstract class RecordReader implements RowReader {
         try {
             if (newBinding != null) {
                 valueColumns = newBinding.getFileColumns().values();
+                columnLengths = new int[newBinding.getVectorIndexes().length];
             }
             hasDecodedRow = decodeRecord();
             if (hasDecodedRow) {
                 dimension = RowReader.checkDimension(location, valueCount);
+                firstColumnLengths = columnLengths.clone();
             }
             return this;
         } catch (IOException | RuntimeException exception) {
@@ -117,9 +125,7 @@ public abstract class RecordReader implements RowReader {
     public final int readAvailableRows(long nextRow, int maxRowCount, RowBatch batch) throws IOException {
         int rowCount = 0;
         for (; rowCount < maxRowCount && (hasDecodedRow || decodeRecord()); rowCount++) {
-            if (valueCount != dimension) {
-                throw createRowError("has dimension " + valueCount + ", but row 0 has dimension " + dimension);
-            }
+            checkShape();
             batch.setValues(rowCount * dimension, DoubleBuffer.wrap(values), dimension);
             storeScalars(batch);
             finishRow();
@@ -127,18 +133,37 @@ public abstract class RecordReader implements RowReader {
         return rowCount;
     }
 
+    /** Two lists whose lengths differ from those in row 0 would shift the axes, even if their sum is the dimension. */
+    private void checkShape() throws InvalidVectorFileException {
+        if (valueCount != dimension) {
+            throw createRowError("has dimension " + valueCount + ", but row 0 has dimension " + dimension);
+        }
+        int position = Arrays.mismatch(columnLengths, firstColumnLengths);
+        if (position >= 0) {
+            ColumnBinding columns = Objects.requireNonNull(binding);
+            throw createRowError("has %d values in column '%s', but row 0 has %d"
+                    .formatted(
+                            columnLengths[position],
+                            columns.getName(columns.getVectorIndexes()[position]),
+                            firstColumnLengths[position]));
+        }
+    }
+
     private boolean decodeRecord() throws IOException {
         ColumnBinding columns = binding;
         if (columns == null || !advanceRecord(/* isDecoded= */ true)) {
             return false;
         }
+        int position = 0;
         for (int index : columns.getVectorIndexes()) {
+            int startCount = valueCount;
             if (columns.isFileColumn(index)) {
                 readNumbers(index);
             } else {
                 addPartitionValue(
                         columns.getName(index), Objects.requireNonNullElse(columns.getPartitionValue(index), ""));
             }
+            columnLengths[position++] = valueCount - startCount;
         }
         scalars.clear();
         for (int index : columns.getValueIndexes()) {
