@@ -20,10 +20,17 @@ public record Filter(@JsonValue JsonNode json) {
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public Filter {}
 
-    /** Parses {@code text}, or throws {@link ErrorCode#INVALID_REQUEST} if it is no JSON document or repeats a name. */
+    /** Parses {@code text}, or throws {@link ErrorCode#INVALID_REQUEST} if it is blank, null, no JSON document or repeats a name. */
     public static Filter fromJson(String text) {
         try {
-            return new Filter(ApiJson.MAPPER.readTree(text));
+            JsonNode json = ApiJson.MAPPER.readTree(text);
+            // A request would omit such a filter.
+            if (json.isMissingNode() || json.isNull()) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST,
+                        "filter is blank or null, as from an unset shell variable; pass a JSON object");
+            }
+            return new Filter(json);
         } catch (JacksonException error) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST, "filter is invalid JSON: " + error.getOriginalMessage(), error);

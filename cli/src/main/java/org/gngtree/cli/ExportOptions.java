@@ -78,6 +78,6 @@ final class ExportOptions {
         if (location.isEmpty()) {
             throw new IllegalArgumentException("the directory is empty, as from an unset shell variable");
         }
-        return Path.of(location);
+        return PathArguments.parsePath(location);
     }
 }

@@ -1,10 +1,12 @@
 package org.gngtree.cli;
 
+import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +78,8 @@ public final class Main {
                 .setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
+                .registerConverter(Path.class, PathArguments::convertArgument)
+                .registerConverter(String.class, Main::checkDecoded)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setUsageHelpLongOptionsMaxWidth(30)
@@ -87,6 +91,15 @@ public final class Main {
         } catch (OutOfMemoryError error) {
             return main.reportFailure(error, err);
         }
+    }
+
+    /** The JVM replaces the bytes that are invalid in the locale's encoding with U+FFFD, which a file name can also contain. */
+    private static String checkDecoded(String argument) {
+        if (argument.indexOf('\uFFFD') >= 0 && !new File(argument).exists()) {
+            throw new CommandLine.TypeConversionException("'" + argument + "' is not valid in the locale's encoding, "
+                    + System.getProperty("native.encoding") + "; in JSON, write U+FFFD itself as \\ufffd");
+        }
+        return argument;
     }
 
     /** Returns the definitions of all commands. */

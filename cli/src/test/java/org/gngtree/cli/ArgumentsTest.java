@@ -33,6 +33,10 @@ class ArgumentsTest {
             generate D/rows.npy --count 1                     | extension .fbin
             generate D/absent/rows.fbin --count 1             | no such file or directory
             build list --endpoint 127.0.0.1                   | http://HOST:PORT
+            dataset export d --output s3a://b/x --endpoint http://127.0.0.1:1 | s3a://b/x is a URL
+            dataset export d --output gs://b/x --on-workers --endpoint http://127.0.0.1:1 | gs://b/x is a URL
+            generate s3://b/rows.fbin --count 1               | s3://b/rows.fbin is a URL
+            dataset update-rows d --filter {} --set {"a":"M\uFFFDller"} --endpoint http://127.0.0.1:1 | not valid in the locale's encoding
             cluster status --directory D/                     | contains no cluster
             cluster start --directory D/ --workers 0          | --workers must be 1 to
             cluster start --directory D/ --port 70000         | 70000

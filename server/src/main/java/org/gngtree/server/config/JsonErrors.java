@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.InputCoercionException;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -35,11 +35,10 @@ public final class JsonErrors {
             when invalid.getTargetType() == String.class ->
                 "field '%s' has an unpaired surrogate, which UTF-8 cannot represent".formatted(field);
             case MismatchedInputException _ when field.isEmpty() -> "the document must be exactly one JSON object";
-            // A tree accepts any value, so only a repeated name fails.
-            case MismatchedInputException mismatch
-            when mismatch.getTargetType() == JsonNode.class ->
-                "field '%s' repeats a name within one object; list all of that name's conditions under one"
-                        .formatted(field);
+            case StreamReadException repeated
+            when repeated.getOriginalMessage().startsWith("Duplicate ") ->
+                "the document repeats a name within one object (%s); in a filter, list all of that name's conditions under one"
+                        .formatted(repeated.getOriginalMessage());
             case MismatchedInputException mismatch ->
                 "field '%s' must be %s".formatted(field, describeType(mismatch.getTargetType()));
             case InputCoercionException overflow ->

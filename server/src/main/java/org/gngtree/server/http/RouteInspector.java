@@ -40,7 +40,8 @@ final class RouteInspector implements Exchange {
 
     @Override
     public @Nullable String getOptionalString(String name) {
-        return addParameter(name, String.class, false, "");
+        addParameter(name, String.class, false, "");
+        return null;
     }
 
     @Override

@@ -162,6 +162,14 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/query | {"vector": [1, | malformed JSON at line 1
                     POST /v1/datasets/d/query | {"vector": [1} | malformed JSON at line 1
                     POST /v1/datasets/d/query | /* note */ {} | malformed JSON at line 1
+                    POST /v1/datasets/d/deletions | {"filter": {"a": {"eq": 1}}, "filter": {"b": {"eq": 1}}} | repeats a name
+                    POST /v1/datasets/d/deletions | {"filter": {"a": {"eq": 1}, "a": {"eq": 2}}} | repeats a name
+                    POST /v1/datasets/d/query | {"filter": {"a": {"eq": 1}}, "filter": null} | repeats a name
+                    POST /v1/datasets/d/candidates | {"vectors": [[1]], "vectors": [[2]]} | repeats a name
+                    POST /v1/datasets/d/deletions | {"dry_run": ""} | field 'dry_run' must be true or false
+                    POST /v1/datasets/d/updates | {"dry_run": "null"} | field 'dry_run' must be true or false
+                    POST /v1/datasets/d/query | {"version": ""} | field 'version' must be a 64-bit integer
+                    POST /v1/datasets/d/query | {"version": " "} | field 'version' must be a 64-bit integer
                     POST /v1/datasets/d/query | [] | exactly one JSON object
                     POST /v1/datasets/d/query | {} {} | exactly one JSON object
                     POST /v1/datasets/d/query | null | must be a JSON object
