@@ -9,6 +9,7 @@ import org.gngtree.api.Filter;
 import org.gngtree.api.Update;
 import org.gngtree.api.UpdateRequest;
 import org.gngtree.cli.console.Console;
+import org.gngtree.cli.console.EditMessages;
 import org.gngtree.client.GngTreeClient;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -97,7 +98,7 @@ final class DatasetCommands {
         DeletionRequest request = new DeletionRequest(Filter.fromJson(filter), isDryRun);
         try (GngTreeClient client = connection.createClient()) {
             Deletion deletion = client.submitDeletion(name, request, null);
-            announceWait(deletion.state(), deletion.revision());
+            EditMessages.announceWait(console, deletion.state(), deletion.revision());
             console.printResult(client.awaitDeletion(deletion));
         }
     }
@@ -124,16 +125,8 @@ final class DatasetCommands {
         UpdateRequest request = new UpdateRequest(Filter.fromJson(filter), ColumnValues.fromJson(values), isDryRun);
         try (GngTreeClient client = connection.createClient()) {
             Update update = client.submitUpdate(name, request, null);
-            announceWait(update.state(), update.revision());
+            EditMessages.announceWait(console, update.state(), update.revision());
             console.printResult(client.awaitUpdate(update));
-        }
-    }
-
-    private void announceWait(Deletion.State state, long revision) {
-        if (state == Deletion.State.PENDING) {
-            console.printMessage(
-                    "revision " + revision
-                            + " is durable; waiting until every node has applied it or lost its read lease, which takes about 2 minutes");
         }
     }
 

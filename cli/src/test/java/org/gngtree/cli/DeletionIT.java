@@ -2,7 +2,12 @@ package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
@@ -151,6 +157,53 @@ class DeletionIT extends ImportFixture {
                 assertThat(client.getRow(dataset, 300).attributes()).containsEntry("person", "p9");
                 assertThat(client.getRow(dataset, 1).attributes()).containsEntry("person", null);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ", "null"})
+    void blankFilterIsRefused(String filter) throws IOException {
+        Path file = writeFile("a.csv", "0.5,1.5\n");
+        runImport(file).assertSuccess();
+        buildIndex();
+
+        CommandResult.runInProcess(
+                        "query", dataset, "--file", file, "--k=1", "--filter", filter, "--endpoint", getEndpoint())
+                .assertFailure("filter is blank or null");
+    }
+
+    /** The proxy reports the deletion as pending once, as a cluster with an unreachable node does for two minutes. */
+    @Test
+    void repeatedReplacementWaitsForThePendingDeletion() throws IOException {
+        runImport(writeRows("a.csv", 0), "--vector-column=x", "--attribute-column=person")
+                .assertSuccess();
+        Path file = writeFile("b.csv", "x,person\n1000.5,p1\n");
+        runImport(file, "--replace-by=person").assertSuccess();
+        AtomicInteger pollCount = new AtomicInteger();
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        proxy.createContext("/", exchange -> {
+            try (exchange;
+                    InputStream reply = URI.create(getEndpoint() + exchange.getRequestURI())
+                            .toURL()
+                            .openStream()) {
+                String body = new String(reply.readAllBytes(), StandardCharsets.UTF_8);
+                if (exchange.getRequestURI().getPath().contains("/deletions/") && pollCount.incrementAndGet() == 1) {
+                    body = body.replace("complete", "pending");
+                }
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        proxy.start();
+        try {
+            String endpoint = "http://127.0.0.1:" + proxy.getAddress().getPort();
+            CommandResult result = CommandResult.runInProcess(
+                    "dataset", "import", dataset, file, "--replace-by=person", "--endpoint", endpoint);
+
+            assertThat(result.assertSuccess().err()).contains("skipped 1 of 1 files", "waiting until every node");
+            assertThat(pollCount.get()).isGreaterThan(1);
+        } finally {
+            proxy.stop(0);
         }
     }
 

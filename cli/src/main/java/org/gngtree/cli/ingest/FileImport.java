@@ -9,6 +9,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.FileState;
@@ -16,6 +17,7 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.api.MatchedFile;
 import org.gngtree.cli.console.Console;
+import org.gngtree.cli.console.EditMessages;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
@@ -88,11 +90,20 @@ public final class FileImport {
                 console.printMessage("schema of dataset " + settings.dataset() + ": "
                         + status.getSchema().formatDescription());
             }
-            client.awaitReplacement(status);
+            if (settings.replaceBy() != null) {
+                awaitDeletions(status.revision());
+            }
             return status.withCommitResult(
                     null,
                     settings.replaceBy() == null ? null : Objects.requireNonNullElse(status.deletedRowCount(), 0L));
         }
+    }
+
+    /** The files that this command skips may be those of an interrupted one, whose replaced rows a node still serves. */
+    private void awaitDeletions(long revision) {
+        Deletion deletion = client.getDeletion(settings.dataset(), revision);
+        EditMessages.announceWait(console, deletion.state(), revision);
+        client.awaitDeletion(deletion);
     }
 
     private DatasetStatus appendFiles(VectorFiles files, FileSelection selection, FileFingerprints fingerprints)
