@@ -61,7 +61,20 @@ public final class ExportWriter {
             node.catalogClient().submitCommand(new ImportCommands.AbortImport(id));
             return summary;
         } catch (ApiException error) {
-            throw DirectoryCalls.abortUnlessRetryable(node, id, error);
+            Optional<ExportSummary> summary = error.getCode().isRetryable() ? Optional.empty() : findSummary(step);
+            return summary.orElseThrow(() -> DirectoryCalls.abortUnlessRetryable(node, id, error));
+        }
+    }
+
+    /** Returns the result of a concurrent attempt of the same request, which fails this one by ending the export. */
+    private Optional<ExportSummary> findSummary(Step step) {
+        try {
+            return Optional.ofNullable(DirectoryCalls.callAnyWorker(node, PREPARE, step).summary);
+        } catch (ApiException error) {
+            if (error.getCode().isRetryable()) {
+                throw error;
+            }
+            return Optional.empty();
         }
     }
 
@@ -122,9 +135,7 @@ public final class ExportWriter {
         byte[] manifest = exports.createManifest(step.dataset, step.id, completion.digests);
         Set<String> ownNames = listOwnNames(step);
         return sources.runRead(() -> {
-            for (String name : directory.checkEmptyExcept(ownNames)) {
-                directory.deleteFile(name);
-            }
+            List<String> temporaryNames = directory.checkEmptyExcept(ownNames);
             long partCount = directory.listNames().stream()
                     .filter(name -> name.endsWith(".parquet"))
                     .count();
@@ -135,6 +146,10 @@ public final class ExportWriter {
                                 + directory.getLocation() + "; all workers must share that directory");
             }
             directory.writeFile(ExportDirectory.MANIFEST_NAME, manifest);
+            // The deletion fails a concurrent attempt, which must then find the manifest.
+            for (String name : temporaryNames) {
+                directory.deleteFile(name);
+            }
             return true;
         });
     }
