@@ -1,5 +1,6 @@
 package org.gngtree.api;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public record FileIdentity(
     /** The step that appends a file in every state of the dataset. With other files, the option would duplicate those. */
     public static final String FORCED_IMPORT_ADVICE = "import this file alone with --allow-duplicates";
 
+    /** Replaces the path of a file without rows, since a path can name a person. */
+    public static final String ERASED_NAME = "(deleted rows)";
+
+    private static final int PATH_DIGEST_LENGTH = 32;
+
     /** The hexadecimal checksums of one chunk. */
     public record ChunkChecksums(
             int rowCount, String rowChecksum, @Nullable String labelChecksum) {}
@@ -57,6 +63,18 @@ public record FileIdentity(
         return fingerprint.startsWith(CONTENT_FINGERPRINT_PREFIX) && end > CONTENT_FINGERPRINT_PREFIX.length()
                 ? fingerprint.substring(0, end)
                 : fingerprint;
+    }
+
+    /** Returns the name by which a file from {@code path} stays held once its rows are erased. See journal/K836-erased-path.md. */
+    public static String formatErasedName(String path) {
+        return ERASED_NAME + " "
+                + PartDigests.computeDigest(path.getBytes(StandardCharsets.UTF_8), 0)
+                        .substring(0, PATH_DIGEST_LENGTH);
+    }
+
+    /** Returns whether the name is {@link #ERASED_NAME}, or a result of {@link #formatErasedName}. */
+    public boolean hasErasedName() {
+        return name.startsWith(ERASED_NAME);
     }
 
     public long countRows() {

@@ -6,13 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ExportDirectory;
 import org.gngtree.api.ExportLocation;
+import org.gngtree.api.ExportSummary;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
 import org.gngtree.client.GngTreeClient;
@@ -106,6 +112,51 @@ class ExportIT extends ImportFixture {
                 runCommand("status").assertFailure("does not exist");
             }
             assertThat(client.restoreDataset(dataset, output).rowCount()).isEqualTo(600);
+        }
+    }
+
+    @Test
+    void pathOfAFileWithoutRowsStaysHeldAfterARestore() throws IOException {
+        Path file = writeFile("jane.csv", "x,person\n0.5,jane\n");
+        runImport(file, writeFile("other.csv", "x,person\n1.5,john\n"), "--attribute-column=person")
+                .assertSuccess();
+        runCommand("delete-rows", "--filter", "{\"person\": {\"eq\": \"jane\"}}")
+                .assertSuccess();
+        Path output = directory.resolve("export");
+        try (GngTreeClient client = createClient()) {
+            client.exportDataset(dataset, output);
+            client.deleteDataset(dataset, null);
+            client.restoreDataset(dataset, output);
+        }
+        assertRowCount(runImport(file, "--replace"), 1);
+        writeFile("jane.csv", "x,person\n0.5,jane\n2.5,mary\n");
+
+        runImport(file).assertFailure("has the same path. That file has no rows left", "--allow-duplicates");
+        runImport(file, "--replace").assertFailure("no rows left", "--allow-duplicates");
+
+        assertRowCount(runImport(file, "--allow-duplicates"), 3);
+        assertRowCount(runImport(file), 3);
+        assertRowCount(runImport(writeFile("jane.csv", "x,person\n2.5,mary\n"), "--replace"), 2);
+    }
+
+    /** A client repeats a request whose connection has broken, while the first attempt continues. */
+    @Test
+    void attemptsThatOverlapReturnTheSameSummary() throws Exception {
+        for (int index = 0; index < 48; index++) {
+            writeRows("input/" + index + ".csv", index * 300);
+        }
+        runImport(directory.resolve("input"), "--vector-column=x").assertSuccess();
+        Path output = directory.resolve("export");
+        ExportLocation location = new ExportLocation(output.toString(), null);
+
+        try (GngTreeClient client = createClient();
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            Callable<ExportSummary> attempt = () -> client.writeExport(dataset, location, "overlapping-export");
+            for (Future<ExportSummary> summary : executor.invokeAll(Collections.nCopies(4, attempt))) {
+                assertThat(summary.get().rowCount()).isEqualTo(48 * 300);
+            }
+            client.deleteDataset(dataset, null);
+            assertThat(client.restoreDataset(dataset, output).rowCount()).isEqualTo(48 * 300);
         }
     }
 

@@ -105,7 +105,8 @@ class ErasureTest {
                     .contains("base.csv")
                     .doesNotContain("jane");
             assertThat(scenario.sendFile("copy.csv", 2000, 2).rowCount()).isEqualTo(2000);
-            scenario.importFile("jane-doe.csv", 1, _ -> "other");
+            assertThatThrownBy(() -> scenario.sendFile("jane-doe.csv", 2000, 1)).hasMessageContaining("same path");
+            scenario.importFile("other.csv", 1, _ -> "other");
             scenario.buildVersion();
         });
     }

@@ -76,6 +76,24 @@ class FileStateTest {
         });
     }
 
+    @ParameterizedTest(name = "{0} files")
+    @ValueSource(ints = {3, FILE_COUNT})
+    void pathOfAnErasedFileStaysHeld(int fileCount) {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, fileCount);
+            awaitCompaction();
+            scenario.deletePersons("p1");
+            scenario.awaitErasure();
+
+            assertThat(client.<List<FileIdentity>>callWithRetries("identities", api -> api.listFileIdentities(DATASET)))
+                    .noneMatch(file -> file.name().contains("p1.csv"));
+            assertThatThrownBy(() -> replaceFile("p1.csv")).hasMessageContainingAll("same path", "no rows left");
+            assertThatThrownBy(() -> scenario.sendFile("p1.csv", 1, 1))
+                    .hasMessageContainingAll("same path", "no rows left");
+            assertThat(repeatFile(1).rowCount()).isEqualTo((fileCount - 1L) * FILE_ROW_COUNT);
+        });
+    }
+
     @Test
     void deletionInARetainedVersionReachesARemovedFile() {
         scenario.scripted.runUnchecked(() -> {

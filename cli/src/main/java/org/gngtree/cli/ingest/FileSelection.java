@@ -267,7 +267,7 @@ final class FileSelection {
                     messages.add(input.getLocation()
                             + " was modified since its removal; the dataset now holds its new contents");
                 }
-            } else if (!settings.replacesFiles()) {
+            } else if (!settings.replacesFiles() || held.hasErasedName()) {
                 // Held files may exchange their names. Log rotation is refused, since an edit with a backup looks the
                 // same.
                 if (original == null || versions.stream().noneMatch(isInCommand)) {
@@ -350,7 +350,9 @@ final class FileSelection {
             return FileIdentity.OTHER_READING;
         }
         return "has the same path"
-                + (held.name().equals(input.getAbsoluteLocation()) ? "" : " once symbolic links are resolved");
+                + (held.hasErasedName() || held.name().equals(input.getAbsoluteLocation())
+                        ? ""
+                        : " once symbolic links are resolved");
     }
 
     private IOException createConflict(InputFile input, FileIdentity held, String relation) {

@@ -29,11 +29,18 @@ final class HeldPaths {
         }
     }
 
-    /** Returns the present and removed files with the path of {@code input}, newest first. */
+    /** Returns the present and removed files with the path of {@code input}, newest first. Unless one is present, the erased ones precede them. */
     List<FileIdentity> listVersions(InputFile input) {
-        return Stream.of(input.getAbsoluteLocation(), input.getRealLocation())
-                .flatMap(name -> filesByName.getOrDefault(name, List.of()).reversed().stream())
-                .distinct()
-                .toList();
+        List<String> paths = List.of(input.getAbsoluteLocation(), input.getRealLocation());
+        List<FileIdentity> versions = streamFiles(paths.stream()).toList();
+        return versions.stream().allMatch(FileIdentity::removed)
+                ? Stream.concat(streamFiles(paths.stream().map(FileIdentity::formatErasedName)), versions.stream())
+                        .toList()
+                : versions;
+    }
+
+    private Stream<FileIdentity> streamFiles(Stream<String> names) {
+        return names.flatMap(name -> filesByName.getOrDefault(name, List.of()).reversed().stream())
+                .distinct();
     }
 }

@@ -187,11 +187,11 @@ public record DatasetEdits(
     }
 
     /** Keeps those of {@code files} held that an import could repeat. They have no row. */
-    DatasetEdits putEmptiedFiles(List<MergedFile> files) {
+    DatasetEdits putEmptiedFiles(List<MergedFile> files, boolean keepsPathDigests) {
         DatasetEdits changed = this;
         for (MergedFile file : files) {
             if (!MergedFiles.isAnonymous(file.identity())) {
-                changed = changed.putFile(file.toEditedFile().dropName());
+                changed = changed.putFile(file.toEditedFile().eraseName(keepsPathDigests));
             }
         }
         return changed;

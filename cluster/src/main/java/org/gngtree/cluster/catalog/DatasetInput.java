@@ -289,12 +289,13 @@ public record DatasetInput(
     }
 
     /** Forgets the names of the files with deleted rows that have no chunk any longer. */
-    DatasetInput dropErasedNames() {
+    DatasetInput dropErasedNames(boolean keepsPathDigests) {
         Set<Long> erasedIds = new TreeSet<>(edits.editedFiles().keySet());
         files.forEach(file -> erasedIds.remove(file.id()));
         DatasetEdits changed = edits;
         for (long fileId : erasedIds) {
-            changed = changed.dropFileName(fileId);
+            EditedFile file = Objects.requireNonNull(edits.editedFiles().get(fileId));
+            changed = changed.putFile(file.eraseName(keepsPathDigests));
         }
         return new DatasetInput(
                 files,

@@ -1,24 +1,41 @@
 package org.gngtree.cluster.catalog;
 
 import org.gngtree.api.FileIdentity;
+import org.gngtree.cluster.config.FeatureLevels;
 
 /** An imported file with deleted rows, as it was imported. Erasure changes its chunks, and can remove all of them. */
 public record EditedFile(FileIdentity identity, long firstRowId) {
-    /** Replaces the path of a file that is removed or empty. A path can name a person, and other contents may take it. */
-    static final String NO_NAME = "(deleted rows)";
-
     static EditedFile fromFile(InputFile file) {
         EditedFile edited =
                 new EditedFile(file.toIdentity(), file.chunks().getFirst().firstId());
         return file.endBuildId() == null ? edited : edited.dropName();
     }
 
-    /** The file stays held, so that an import of its contents is skipped. */
+    /** Returns whether {@code catalog} keeps a digest of the path of a file whose rows are erased, unlike release 0.5.0. */
+    static boolean keepsPathDigests(Catalog catalog) {
+        return catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+    }
+
+    /** For a removed file. Its contents stay held, so that an import of them is skipped, but others may take its path. */
     EditedFile dropName() {
+        return withName(FileIdentity.ERASED_NAME);
+    }
+
+    /** For a file whose rows are all deleted. With {@code keepsPathDigest}, its path stays held like its contents. */
+    EditedFile eraseName(boolean keepsPathDigest) {
+        if (identity.hasErasedName()) {
+            return this;
+        }
+        return keepsPathDigest && !MergedFiles.isAnonymous(identity)
+                ? withName(FileIdentity.formatErasedName(identity.name()))
+                : dropName();
+    }
+
+    private EditedFile withName(String name) {
         return new EditedFile(
                 new FileIdentity(
                         identity.id(),
-                        NO_NAME,
+                        name,
                         false,
                         identity.fingerprint(),
                         identity.chunks(),

@@ -27,7 +27,7 @@ public final class ErasureCommands {
         DatasetEdits edits = dataset.input().edits();
         editor.putDataset(dataset.withInput(dataset.input()
                 .withEdits(edits.withEdits(edits.edits().stream().map(update).toList()))
-                .dropErasedNames()));
+                .dropErasedNames(EditedFile.keepsPathDigests(editor.getBase()))));
     }
 
     /**
@@ -83,7 +83,7 @@ public final class ErasureCommands {
                 return 0;
             }
             editor.putImport(owner.closeAsCommitted(0, List.of()));
-            DatasetInput input = replaceInput(current.input(), applicable);
+            DatasetInput input = replaceInput(current.input(), applicable, EditedFile.keepsPathDigests(catalog));
             Map<Chunk, Long> recoveredRevisions = applicable.values().stream()
                     .filter(replacement -> recoversChunks && replacement.findNewFoldedRevision() > 0)
                     .collect(Collectors.toMap(Replacement::replaced, Replacement::findNewFoldedRevision));
@@ -128,7 +128,8 @@ public final class ErasureCommands {
             return applicable;
         }
 
-        private static DatasetInput replaceInput(DatasetInput input, Map<Chunk, Replacement> applicable) {
+        private static DatasetInput replaceInput(
+                DatasetInput input, Map<Chunk, Replacement> applicable, boolean keepsPathDigests) {
             DatasetEdits edits = input.edits().countCompaction();
             List<InputFile> files = new ArrayList<>();
             for (InputFile file : input.files()) {
@@ -139,9 +140,9 @@ public final class ErasureCommands {
                 if (file.merged() != null) {
                     Replacement replacement =
                             Objects.requireNonNull(applicable.get(file.chunks().getFirst()));
-                    List<MergedFile> members = file.decodeMergedFiles(replacement.rowCounts);
+                    List<MergedFile> members = file.decodeMergedFiles(replacement.rowCounts, keepsPathDigests);
                     if (replacement.successor == null) {
-                        edits = edits.putEmptiedFiles(members);
+                        edits = edits.putEmptiedFiles(members, keepsPathDigests);
                     } else if (replacement.laterSuccessors != null) {
                         edits = divideMergedFiles(file, members, replacement, edits, files);
                     } else {
@@ -161,7 +162,7 @@ public final class ErasureCommands {
                     files.add(file.withChunks(chunks));
                 }
             }
-            return input.withFiles(List.copyOf(files)).withEdits(edits).dropErasedNames();
+            return input.withFiles(List.copyOf(files)).withEdits(edits).dropErasedNames(keepsPathDigests);
         }
 
         /** Appends the records into which the successors divide the {@code members} of {@code owner} to {@code files}, and returns the new edits. */
@@ -191,7 +192,8 @@ public final class ErasureCommands {
                     changed = changed.putFile(group.getKey().getFirst().toEditedFile());
                 }
             }
-            return changed.putEmptiedFiles(List.copyOf(emptied));
+            // Only feature level 2 divides a chunk.
+            return changed.putEmptiedFiles(List.copyOf(emptied), /* keepsPathDigests= */ true);
         }
 
         /** Fails those of {@code builds} that have not published a version, and returns the versions of the others. */

@@ -89,7 +89,8 @@ public record ExportSnapshot(long id, ExportPin pin, DatasetSchema schema, List<
         long[] deletedIds = deletedIdLoader.apply(chunk);
         List<ExportedFile> files = new ArrayList<>();
         for (MergedFile member : file.decodeMergedFiles()) {
-            MergedFile remaining = member.withStoredRowCount(member.countLiveRows(deletedIds));
+            MergedFile remaining =
+                    member.withStoredRowCount(member.countLiveRows(deletedIds), /* keepsPathDigest= */ true);
             files.add(
                     chunk.countLiveRows() == 0
                             ? new ExportedFile(remaining.identity(), member.firstRowId(), 0)
@@ -109,16 +110,19 @@ public record ExportSnapshot(long id, ExportPin pin, DatasetSchema schema, List<
             return new ExportedFile(identity, edited == null ? 0 : edited.firstRowId(), 0);
         }
         int partCount = selectLiveChunks(present.chunks(), pin).size();
-        return new ExportedFile(
+        EditedFile exported = new EditedFile(
                 new FileIdentity(
                         identity.id(),
-                        partCount == 0 ? EditedFile.NO_NAME : present.name(),
+                        present.name(),
                         false,
                         identity.fingerprint(),
                         identity.chunks(),
                         identity.vectorDigest(),
                         identity.columnDigest()),
-                edited == null ? present.chunks().getFirst().firstId() : edited.firstRowId(),
+                edited == null ? present.chunks().getFirst().firstId() : edited.firstRowId());
+        return new ExportedFile(
+                (partCount == 0 ? exported.eraseName(/* keepsPathDigest= */ true) : exported).identity(),
+                exported.firstRowId(),
                 partCount);
     }
 

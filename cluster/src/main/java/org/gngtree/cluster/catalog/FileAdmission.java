@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -31,18 +32,25 @@ final class FileAdmission {
     private final List<MatchedFile> matchedFiles = new ArrayList<>();
     private final DatasetInput input;
 
-    /** Whether a skipped file is attributed to a copy with rows, if there is one. Release 0.5.0 records the first copy. */
-    private final boolean prefersLiveCopies;
+    /**
+     * Whether a skipped file is attributed to a copy with rows, if there is one, and whether the path of an erased file is held.
+     * Release 0.5.0 records the first copy, and ignores such a path.
+     */
+    private final boolean usesLevel2Rules;
 
     /** Throws if a file of the complete import {@code source} conflicts with those of {@code states}. */
-    FileAdmission(FileStates states, Import source, boolean prefersLiveCopies) {
+    FileAdmission(FileStates states, Import source, boolean usesLevel2Rules) {
         this.input = states.getInput();
-        this.prefersLiveCopies = prefersLiveCopies;
+        this.usesLevel2Rules = usesLevel2Rules;
         this.source = source;
         List<PendingFile> files = PendingFile.listFiles(source);
         if (files.stream().anyMatch(PendingFile::hasIdentity)) {
             int[] hashes = files.stream()
-                    .flatMapToInt(file -> Arrays.stream(MergedFiles.hashKeys(identifyFile(file))))
+                    .map(this::identifyFile)
+                    .flatMapToInt(file -> IntStream.concat(
+                            Arrays.stream(MergedFiles.hashKeys(file)),
+                            IntStream.of(
+                                    FileIdentity.formatErasedName(file.name()).hashCode())))
                     .sorted()
                     .toArray();
             for (FileIdentity known : states.listIdentities(merged -> merged.mayContainKey(hashes))) {
@@ -94,8 +102,16 @@ final class FileAdmission {
                 .toIdentity();
     }
 
+    /** An erased file cannot be removed, so it yields its path to a file that was appended despite it. */
+    private List<FileIdentity> listVersions(String name) {
+        List<FileIdentity> versions = presentFilesByName.getOrDefault(name, List.of());
+        return versions.isEmpty() && usesLevel2Rules
+                ? presentFilesByName.getOrDefault(FileIdentity.formatErasedName(name), List.of())
+                : versions;
+    }
+
     private void checkName(FileIdentity file) {
-        List<FileIdentity> versions = presentFilesByName.getOrDefault(file.name(), List.of());
+        List<FileIdentity> versions = listVersions(file.name());
         List<String> keys = listKeys(file);
         if (versions.isEmpty()
                 || versions.stream()
@@ -103,7 +119,7 @@ final class FileAdmission {
             return;
         }
         FileIdentity held = versions.getLast();
-        if (!Boolean.TRUE.equals(source.files().replacesFiles())) {
+        if (!Boolean.TRUE.equals(source.files().replacesFiles()) || held.hasErasedName()) {
             if (!source.files().allowsDuplicates()) {
                 throw createRefusal(file, held, "has the same path");
             }
@@ -133,7 +149,7 @@ final class FileAdmission {
         List<FileIdentity> heldFiles = equalFiles.stream()
                 .filter(known -> !known.removed() && !isCorrectedCopy(file, known))
                 .sorted(Comparator.comparing(
-                        known -> prefersLiveCopies && !known.resolveState().hasRows()))
+                        known -> usesLevel2Rules && !known.resolveState().hasRows()))
                 .toList();
         Optional<FileIdentity> original =
                 heldFiles.stream().filter(held -> isCopy(file, held)).findFirst();

@@ -15,6 +15,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.MatchedFile;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -82,7 +83,11 @@ public record Import(
         Dataset target = Objects.requireNonNullElseGet(
                 catalog.datasets().get(dataset), () -> Dataset.createEmpty(dataset, dimension, Dataset.Tombstone.NONE));
         try {
-            return new FileAdmission(new FileStates(target.input(), null), this, true).listAppendedColumnFiles();
+            return new FileAdmission(
+                            new FileStates(target.input(), null),
+                            this,
+                            catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2)
+                    .listAppendedColumnFiles();
         } catch (ApiException _) {
             return List.of();
         }

@@ -80,10 +80,10 @@ public record InputFile(
     }
 
     /** Returns the merged files with {@code rowCounts} stored rows. */
-    List<MergedFile> decodeMergedFiles(List<Integer> rowCounts) {
+    List<MergedFile> decodeMergedFiles(List<Integer> rowCounts, boolean keepsPathDigests) {
         List<MergedFile> files = decodeMergedFiles();
         return IntStream.range(0, files.size())
-                .mapToObj(index -> files.get(index).withStoredRowCount(rowCounts.get(index)))
+                .mapToObj(index -> files.get(index).withStoredRowCount(rowCounts.get(index), keepsPathDigests))
                 .toList();
     }
 

@@ -98,7 +98,7 @@ public final class MergeCommands {
                 piece.blobs.forEach(editor::putBlob);
                 Chunk chunk = piece.chunk;
                 if (chunk == null) {
-                    edits = edits.putEmptiedFiles(pieceFiles);
+                    edits = edits.putEmptiedFiles(pieceFiles, EditedFile.keepsPathDigests(editor.getBase()));
                     continue;
                 }
                 created.add(InputFile.fromMergedFiles(

@@ -22,8 +22,9 @@ public record MergedFile(FileIdentity identity, long firstRowId, int storedRowCo
     }
 
     /** A file without a row loses its name, and stays held. */
-    MergedFile withStoredRowCount(int rowCount) {
-        return new MergedFile(rowCount == 0 ? toEditedFile().dropName().identity() : identity, firstRowId, rowCount);
+    MergedFile withStoredRowCount(int rowCount, boolean keepsPathDigest) {
+        return new MergedFile(
+                rowCount == 0 ? toEditedFile().eraseName(keepsPathDigest).identity() : identity, firstRowId, rowCount);
     }
 
     ImportedFile toStatus(boolean hasLabels, long[] deletedIds) {

@@ -33,7 +33,7 @@ public record MergedFiles(
             FileIdentity identity = file.identity();
             int rowCount = Math.toIntExact(identity.countRows());
             if (isAnonymous(identity)) {
-                long importId = identity.name().equals(EditedFile.NO_NAME)
+                long importId = identity.name().equals(FileIdentity.ERASED_NAME)
                         ? lastImportId
                         : Long.parseLong(identity.name().substring(PendingFile.DEFAULT_NAME_PREFIX.length()));
                 entries.add(new Entry(rowCount, rowCount - file.storedRowCount(), importId - lastImportId, null));
@@ -57,7 +57,7 @@ public record MergedFiles(
         return file.fingerprint() == null
                 && file.vectorDigest() == null
                 && (DEFAULT_NAME.matcher(file.name()).matches()
-                        || (file.name().equals(EditedFile.NO_NAME) && lacksChecksums(file)));
+                        || (file.name().equals(FileIdentity.ERASED_NAME) && lacksChecksums(file)));
     }
 
     static boolean lacksChecksums(FileIdentity file) {
@@ -84,7 +84,7 @@ public record MergedFiles(
                     : new FileIdentity(
                             fileId,
                             entry.rowCount == entry.erasedRowCount
-                                    ? EditedFile.NO_NAME
+                                    ? FileIdentity.ERASED_NAME
                                     : PendingFile.DEFAULT_NAME_PREFIX + importId,
                             false,
                             null,
