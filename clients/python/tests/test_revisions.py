@@ -78,7 +78,8 @@ def test_answer_below_the_version_of_a_status_is_requested_from_the_leader(clust
     def answer_as_lagging_node(request):
         fields = json.loads(request.body)
         is_current = fields.get("known_generation") == 2**63 - 1 or fields.get("min_version") == 2
-        return execute_request(request) | ({} if is_current else {"version": 1})
+        reply = execute_request(request)
+        return reply if is_current else {"answers": [answer | {"version": 1} for answer in reply["answers"]]}
 
     monkeypatch.setattr(client._caller, "execute_request", answer_as_lagging_node)
 
