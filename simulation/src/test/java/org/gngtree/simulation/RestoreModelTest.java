@@ -83,6 +83,9 @@ class RestoreModelTest {
                     addWorkers(random.nextInt(1, 5));
                 }
                 runOperations(random.nextInt(3, 10));
+                if (random.drawChance(0.5)) {
+                    moveSplitChunk();
+                }
                 restoreCatalog(restoreLog);
                 buildVersion();
                 checkRows(readPersons());
@@ -120,10 +123,19 @@ class RestoreModelTest {
         }
     }
 
+    /** Splits a chunk, drains the oldest workers, and waits until the replaced files are deleted. */
+    private void moveSplitChunk() {
+        removeFile();
+        removeFile();
+        drainWorker();
+        drainWorker();
+        client.sleep(Duration.ofSeconds(150));
+    }
+
     /** In half of the cases the workers keep running, and so keep their caches. Until the late ones run, each request is refused or right. */
     private void restoreCatalog(Runnable restoreLog) {
         List<SimulatedNode> lateWorkers =
-                cluster.listNodes(node -> addedWorkers.contains(node.getName()) && random.drawChance(0.8));
+                cluster.listNodes(node -> addedWorkers.contains(node.getName()) && random.drawChance(0.9));
         lateWorkers.forEach(node -> node.getMachine().cutPower());
         List<SimulatedNode> coordinators = cluster.listNodes(node -> !node.isWorker());
         coordinators.forEach(node -> node.getMachine().cutPower());
@@ -139,19 +151,20 @@ class RestoreModelTest {
         scenario.scripted.adoptCluster();
         client.sleep(Duration.ofSeconds(random.nextInt(10, 180)));
 
-        tryRequest(api -> {
-            String person = drawPerson();
-            long expectedCount =
-                    persons.values().stream().filter(person::equals).count();
-            Deletion dryRun = api.submitDeletion(
-                    DATASET, new DeletionRequest(DeletionScenario.selectPersons(person), true), null);
-            long removedCount = persons.entrySet().stream()
-                    .filter(row -> isRemoved(row.getKey()) && row.getValue().equals(person))
-                    .count();
-            assertThat(dryRun.deletedRowCount())
-                    .as("rows of " + person)
-                    .isBetween(expectedCount - removedCount, expectedCount);
-        });
+        listPersons()
+                .forEach(person -> tryRequest(api -> {
+                    long expectedCount =
+                            persons.values().stream().filter(person::equals).count();
+                    Deletion dryRun = api.submitDeletion(
+                            DATASET, new DeletionRequest(DeletionScenario.selectPersons(person), true), null);
+                    long removedCount = persons.entrySet().stream()
+                            .filter(row ->
+                                    isRemoved(row.getKey()) && row.getValue().equals(person))
+                            .count();
+                    assertThat(dryRun.deletedRowCount())
+                            .as("rows of " + person)
+                            .isBetween(expectedCount - removedCount, expectedCount);
+                }));
         if (random.drawChance(0.5)) {
             tryRequest(api -> api.recoverDeletions(DATASET, true, null));
         }
@@ -244,10 +257,14 @@ class RestoreModelTest {
     }
 
     private String drawPerson() {
-        return random.drawElement(persons.values().stream()
+        return random.drawElement(listPersons());
+    }
+
+    private List<String> listPersons() {
+        return persons.values().stream()
                 .filter(person -> !person.isEmpty())
                 .distinct()
-                .toList());
+                .toList();
     }
 
     private boolean isRemoved(long id) {
