@@ -56,7 +56,7 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(NodeFactory nodeFactory, ClusterShape shape, int dimension) {
-        this(new EventLoop(1, null), nodeFactory, shape, dimension);
+        this(new EventLoop(Long.getLong("gngtree.scripted.seed", 1), null), nodeFactory, shape, dimension);
     }
 
     ScriptedCluster(EventLoop loop, NodeFactory nodeFactory, ClusterShape shape, int dimension) {
