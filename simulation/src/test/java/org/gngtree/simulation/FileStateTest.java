@@ -18,6 +18,7 @@ import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows the states of 16 small files, which the leader merges. Person n owns file n + 1, apart from the first row of file 3. */
 class FileStateTest {
@@ -92,6 +93,13 @@ class FileStateTest {
                     .hasMessageContainingAll("same path", "no rows left");
             assertThat(repeatFile(1).rowCount()).isEqualTo((fileCount - 1L) * FILE_ROW_COUNT);
         });
+    }
+
+    @Test
+    @ExpectedToFail("K836: at feature level 1, an erasure forgets the path of a file without rows")
+    void pathOfAnErasedFileStaysHeldAtFeatureLevel1() {
+        installedLevels = new FeatureLevels(1, 1);
+        pathOfAnErasedFileStaysHeld(3);
     }
 
     @Test
