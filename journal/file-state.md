@@ -45,5 +45,5 @@ These were analysed, and not attempted.
 ## Tests
 
 `FileHistoryIT` applies random imports, repetitions, replacements, removals, corrections and deletions with the command, while the leader merges and erases.
-It checks each message against a model, follows its advice, and ends with an export and a restore. Six histories of 120 steps passed; CI runs one.
+It checks each message against a model, follows its advice, and ends with an export and a restore. Ten histories of 120 steps passed; CI runs one.
 `FileStateTest` fixes the order of merge, edit, split and export in the simulation.
