@@ -22,7 +22,21 @@ public interface ExportDirectory {
     Optional<byte[]> readFile(String name) throws IOException;
 
     /** Creates or replaces a file atomically and durably, with the directory if necessary. */
-    void writeFile(String name, byte[] contents) throws IOException;
+    default void writeFile(String name, byte[] contents) throws IOException {
+        String temporaryName = createTemporaryName(name);
+        try {
+            createFile(temporaryName, contents);
+            renameFile(temporaryName, name);
+        } finally {
+            deleteFile(temporaryName);
+        }
+    }
+
+    /** Creates the new file {@code temporaryName}, with the directory if necessary. A failure can leave a part of it. */
+    void createFile(String temporaryName, byte[] contents) throws IOException;
+
+    /** Replaces the file {@code name} atomically and durably. Fails if the directory that is now at this location lacks {@code temporaryName}. */
+    void renameFile(String temporaryName, String name) throws IOException;
 
     /** Deletes a file if it exists. */
     void deleteFile(String name) throws IOException;

@@ -47,15 +47,14 @@ public final class LocalExportDirectory implements ExportDirectory {
     }
 
     @Override
-    public void writeFile(String name, byte[] contents) throws IOException {
+    public void createFile(String temporaryName, byte[] contents) throws IOException {
         createDirectories(path.toAbsolutePath());
-        Path temporaryFile = path.resolve(ExportDirectory.createTemporaryName(name));
-        try {
-            syncPath(Files.write(temporaryFile, contents));
-            Files.move(temporaryFile, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
-        }
+        syncPath(Files.write(path.resolve(temporaryName), contents));
+    }
+
+    @Override
+    public void renameFile(String temporaryName, String name) throws IOException {
+        Files.move(path.resolve(temporaryName), path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         syncPath(path);
     }
 

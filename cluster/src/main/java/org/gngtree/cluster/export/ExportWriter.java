@@ -1,5 +1,6 @@
 package org.gngtree.cluster.export;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.gngtree.cluster.dispatch.TaskSpec;
 import org.gngtree.cluster.ingest.SourceReader;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /** Has the workers write an export to a directory that they share. Each part is preferably written by a replica of its rows. Thread-safe. */
@@ -103,29 +105,61 @@ public final class ExportWriter {
 
     private Progress prepareDirectory(Step step) {
         ExportDirectory directory = openDirectory(step);
-        Optional<ExportManifest> manifest = sources.runRead(() -> directory.readFile(ExportDirectory.MANIFEST_NAME))
-                .map(ExportManifest::fromBytes);
+        Optional<ExportManifest> manifest = findOwnManifest(step, directory);
         if (manifest.isEmpty()) {
             Set<String> ownNames = listOwnNames(step);
             sources.runRead(() -> directory.checkEmptyExcept(ownNames));
-        } else if (!manifest.get().exportTag().equals(exports.computeTag(step.id))) {
-            sources.runRead(() -> directory.checkEmptyExcept(Set.of()));
         }
         return new Progress(manifest.map(ExportManifest::toSummary).orElse(null));
+    }
+
+    /** Throws if {@code directory} has the manifest of another export. */
+    private Optional<ExportManifest> findOwnManifest(Step step, ExportDirectory directory) {
+        Optional<ExportManifest> manifest = sources.runRead(() -> directory.readFile(ExportDirectory.MANIFEST_NAME))
+                .map(ExportManifest::fromBytes);
+        if (manifest.isPresent() && !manifest.get().exportTag().equals(exports.computeTag(step.id))) {
+            sources.runRead(() -> directory.checkEmptyExcept(Set.of()));
+        }
+        return manifest;
+    }
+
+    /**
+     * A worker can be paused for any time, during which the location can come to hold another export. The checks after the creation prove that
+     * the temporary file is in this export's directory, and the rename fails in any other. See journal/K841-late-export-part.md.
+     */
+    private void writeFencedFile(Step step, ExportDirectory directory, String name, byte[] contents) {
+        String temporaryName = ExportDirectory.createTemporaryName(name);
+        requireOpenExport(step);
+        try {
+            runWrite(() -> directory.createFile(temporaryName, contents));
+            requireOpenExport(step);
+            findOwnManifest(step, directory);
+            runWrite(() -> directory.renameFile(temporaryName, name));
+        } catch (ApiException error) {
+            Tasks.tryAction("Deleting " + temporaryName, () -> runWrite(() -> directory.deleteFile(temporaryName)));
+            throw error;
+        }
+    }
+
+    private void requireOpenExport(Step step) {
+        ExportSnapshot.requirePin(node.catalogClient().readLatest(), step.dataset, step.id);
+    }
+
+    private void runWrite(Write write) {
+        sources.runRead(() -> {
+            write.run();
+            return true;
+        });
     }
 
     private String writePart(PartTask task) {
         Step step = task.step;
         ExportDirectory directory = openDirectory(step);
         String name = ExportManifest.formatPartName(exports.computeTag(step.id), task.index);
-        return exports.encodePart(
-                step.dataset,
-                step.id,
-                task.index,
-                contents -> sources.runRead(() -> {
-                    directory.writeFile(name, contents);
-                    return PartDigests.computeDigest(contents, 0);
-                }));
+        return exports.encodePart(step.dataset, step.id, task.index, contents -> {
+            writeFencedFile(step, directory, name, contents);
+            return sources.runRead(() -> PartDigests.computeDigest(contents, 0));
+        });
     }
 
     /** The listing exposes a second export to the same directory, and workers that each have a directory of their own. */
@@ -134,8 +168,8 @@ public final class ExportWriter {
         ExportDirectory directory = openDirectory(step);
         byte[] manifest = exports.createManifest(step.dataset, step.id, completion.digests);
         Set<String> ownNames = listOwnNames(step);
-        return sources.runRead(() -> {
-            List<String> temporaryNames = directory.checkEmptyExcept(ownNames);
+        List<String> temporaryNames = sources.runRead(() -> {
+            List<String> names = directory.checkEmptyExcept(ownNames);
             long partCount = directory.listNames().stream()
                     .filter(name -> name.endsWith(".parquet"))
                     .count();
@@ -145,13 +179,12 @@ public final class ExportWriter {
                         node.getName() + " sees " + partCount + " of " + completion.digests.size() + " parts in "
                                 + directory.getLocation() + "; all workers must share that directory");
             }
-            directory.writeFile(ExportDirectory.MANIFEST_NAME, manifest);
-            // The deletion fails a concurrent attempt, which must then find the manifest.
-            for (String name : temporaryNames) {
-                directory.deleteFile(name);
-            }
-            return true;
+            return names;
         });
+        writeFencedFile(step, directory, ExportDirectory.MANIFEST_NAME, manifest);
+        // The deletion fails a concurrent attempt, which must then find the manifest.
+        temporaryNames.forEach(name -> runWrite(() -> directory.deleteFile(name)));
+        return true;
     }
 
     private ExportDirectory openDirectory(Step step) {
@@ -164,6 +197,10 @@ public final class ExportWriter {
                 new HashSet<>(exports.describeExport(step.dataset, step.id).partNames());
         names.add(ExportDirectory.MANIFEST_NAME);
         return names;
+    }
+
+    private interface Write {
+        void run() throws IOException;
     }
 
     private record Step(long catalogRevision, String dataset, long id, ExportLocation location) {}

@@ -55,11 +55,11 @@ record ConfinedPath(Path realRoot, Path realPath) {
         });
     }
 
-    /** Replaces the file atomically and durably, through the sibling {@code temporaryName}. */
-    void writeFile(Path temporaryName, byte[] contents) throws IOException {
+    /** Creates the file, and fsyncs its contents. */
+    void createFile(byte[] contents) throws IOException {
         applyToParent(parent -> {
             try (SeekableByteChannel channel = parent.newByteChannel(
-                    temporaryName, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE))) {
+                    getLastName(), Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE))) {
                 // Pieces bound the native buffer that the JDK keeps for the thread.
                 for (int offset = 0; offset < contents.length; ) {
                     offset += channel.write(
@@ -67,7 +67,14 @@ record ConfinedPath(Path realRoot, Path realPath) {
                 }
                 ((FileChannel) channel).force(true);
             }
-            parent.move(temporaryName, parent, getLastName());
+            return true;
+        });
+    }
+
+    /** Renames {@code siblingName} to this file, atomically and durably. */
+    void replaceBySibling(Path siblingName) throws IOException {
+        applyToParent(parent -> {
+            parent.move(siblingName, parent, getLastName());
             try (SeekableByteChannel directory = parent.newByteChannel(Path.of("."), Set.of(StandardOpenOption.READ))) {
                 ((FileChannel) directory).force(true);
             }

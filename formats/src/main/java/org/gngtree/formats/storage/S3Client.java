@@ -43,6 +43,9 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 final class S3Client {
     static final String URL_PREFIX = "s3://";
 
+    /** S3 refuses a request in which such a header is not signed. */
+    private static final String SIGNED_HEADER_PREFIX = "x-amz-";
+
     private static final HttpClient HTTP_CLIENT = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .followRedirects(HttpClient.Redirect.NEVER)
@@ -141,6 +144,11 @@ final class S3Client {
         sendRequest(SdkHttpMethod.PUT, location, Map.of(), Map.of(), contents);
     }
 
+    void copyObject(String sourceLocation, String targetLocation) throws IOException {
+        sendRequest(
+                SdkHttpMethod.PUT, targetLocation, Map.of(), Map.of("x-amz-copy-source", encodePath(sourceLocation)));
+    }
+
     void deleteObject(String location) throws IOException {
         sendRequest(SdkHttpMethod.DELETE, location, Map.of(), Map.of());
     }
@@ -237,10 +245,11 @@ final class S3Client {
             Map<String, String> query,
             Map<String, String> headers,
             byte[] body) {
-        SdkHttpRequest.Builder unsigned = SdkHttpRequest.builder()
-                .method(method)
-                .uri(access.endpoint())
-                .encodedPath("/" + SdkHttpUtils.urlEncodeIgnoreSlashes(location.substring(URL_PREFIX.length())));
+        SdkHttpRequest.Builder unsigned =
+                SdkHttpRequest.builder().method(method).uri(access.endpoint()).encodedPath(encodePath(location));
+        headers.entrySet().stream()
+                .filter(header -> header.getKey().startsWith(SIGNED_HEADER_PREFIX))
+                .forEach(header -> unsigned.putHeader(header.getKey(), header.getValue()));
         query.forEach(unsigned::putRawQueryParameter);
         SdkHttpRequest signed = AwsV4HttpSigner.create()
                 .sign(request -> request.identity(createIdentity())
@@ -258,8 +267,12 @@ final class S3Client {
                 request.header(name, values.getFirst());
             }
         });
-        headers.forEach(request::header);
+        headers.forEach(request::setHeader);
         return request;
+    }
+
+    private static String encodePath(String location) {
+        return "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(location.substring(URL_PREFIX.length()));
     }
 
     private AwsCredentialsIdentity createIdentity() {

@@ -51,6 +51,17 @@ public final class S3ExportDirectory implements ExportDirectory {
     }
 
     @Override
+    public void createFile(String temporaryName, byte[] contents) throws IOException {
+        writeFile(temporaryName, contents);
+    }
+
+    @Override
+    public void renameFile(String temporaryName, String name) throws IOException {
+        client.copyObject(prefix + temporaryName, prefix + name);
+        deleteFile(temporaryName);
+    }
+
+    @Override
     public void deleteFile(String name) throws IOException {
         client.deleteObject(prefix + name);
     }

@@ -58,18 +58,26 @@ final class SharedExportDirectory implements ExportDirectory {
     }
 
     @Override
-    public void writeFile(String name, byte[] contents) throws IOException {
+    public void createFile(String temporaryName, byte[] contents) throws IOException {
         try {
             parent.callWithTimeout(path, () -> {
                 // Java cannot create a directory relative to an open one. A link that is swapped in here gains only
                 // empty directories.
                 DurableFiles.createDirectories(target.realPath());
-                target.resolveName(name).writeFile(Path.of(ExportDirectory.createTemporaryName(name)), contents);
+                target.resolveName(temporaryName).createFile(contents);
                 return true;
             });
         } catch (AccessDeniedException _) {
             throw new SourceException.AccessDenied(path + " is not writable");
         }
+    }
+
+    @Override
+    public void renameFile(String temporaryName, String name) throws IOException {
+        parent.callWithTimeout(path, () -> {
+            target.resolveName(name).replaceBySibling(Path.of(temporaryName));
+            return true;
+        });
     }
 
     @Override

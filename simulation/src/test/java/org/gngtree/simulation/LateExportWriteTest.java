@@ -1,0 +1,113 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.gngtree.api.ExportLocation;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.formats.storage.AllowedSources;
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A worker stalls before one of its accesses to the directory of an export, and continues after that directory has been moved away. */
+class LateExportWriteTest {
+    private static final String STALLED_WORKER = "worker-3";
+    private static final int NO_ACCESS = 0;
+
+    private final CompletableFuture<Void> resumption = new CompletableFuture<>();
+
+    @TempDir
+    private Path share;
+
+    private int accessCount;
+
+    /** The accesses of a part open the directory, create the temporary file, read the manifest, and rename the file. */
+    @ParameterizedTest(name = "stalls at access {0}, exports again: {1}")
+    @CsvSource({"2,true", "2,false", "3,true", "4,true", "4,false"})
+    void stalledWorkerWritesNothingAtTheLocation(int stalledAccess, boolean exportsAgain) {
+        DeletionScenario scenario = new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) ->
+                NodeFactory.PRODUCTION.startNode(
+                        descriptor,
+                        settings,
+                        new NodeRuntime(
+                                interceptAccesses(
+                                        runtime.scheduler(),
+                                        descriptor.name().equals(STALLED_WORKER) ? stalledAccess : NO_ACCESS),
+                                runtime.transport(),
+                                runtime.disk(),
+                                AllowedSources.parseList(share.toString()),
+                                runtime.identity()),
+                        log)));
+        File latest = share.resolve("latest").toFile();
+        ExportLocation location = new ExportLocation(latest.toString(), null);
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 10, row -> "p" + row % 10);
+            scenario.client.callWithRetries("export", api -> api.writeExport(DATASET, location, "first"));
+            assertThat(accessCount).isGreaterThanOrEqualTo(stalledAccess);
+            assertThat(latest.renameTo(share.resolve("archive").toFile())).isTrue();
+            scenario.deletePersons("p1");
+            if (exportsAgain) {
+                scenario.client.callWithRetries("export", api -> api.writeExport(DATASET, location, "second"));
+            }
+            List<String> names = listNames(latest);
+            assertThat(names).hasSize(exportsAgain ? 11 : 0);
+
+            resumption.complete(null);
+            scenario.client.sleep(Duration.ofMinutes(1));
+
+            assertThat(listNames(latest)).containsExactlyInAnyOrderElementsOf(names);
+        });
+    }
+
+    private static List<String> listNames(File directory) {
+        return List.of(Objects.requireNonNullElse(directory.list(), new String[0]));
+    }
+
+    /** A shared directory waits for real threads, for which a simulated thread must not park. */
+    private static <T> T runOutsideSimulation(Scheduler.Work<T> work) throws IOException {
+        FutureTask<T> task = new FutureTask<>(work::run);
+        Thread.ofPlatform().start(task);
+        while (!task.isDone()) {
+            Thread.onSpinWait();
+        }
+        if (task.state() == Future.State.SUCCESS) {
+            return task.resultNow();
+        }
+        if (task.exceptionNow() instanceof IOException error) {
+            throw error;
+        }
+        throw (RuntimeException) task.exceptionNow();
+    }
+
+    private Scheduler interceptAccesses(Scheduler scheduler, int stalledAccess) {
+        return (Scheduler) Proxy.newProxyInstance(
+                Scheduler.class.getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("runWork") && arguments[0] == Scheduler.WorkClass.SOURCE) {
+                        if (stalledAccess != NO_ACCESS && ++accessCount == stalledAccess) {
+                            resumption.join();
+                        }
+                        Scheduler.Work<?> work = (Scheduler.Work<?>) arguments[1];
+                        return scheduler.runWork(Scheduler.WorkClass.SOURCE, () -> runOutsideSimulation(work));
+                    }
+                    try {
+                        return method.invoke(scheduler, arguments);
+                    } catch (InvocationTargetException error) {
+                        throw error.getCause();
+                    }
+                });
+    }
+}
