@@ -8,9 +8,12 @@ import static org.gngtree.simulation.DeletionScenario.DIMENSION;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExportApi;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.ErasureCommands;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.ClusterShape;
@@ -164,6 +167,42 @@ class LargeCorrectionTest {
 
     private List<ImportedFile> listFiles() {
         return scenario.client.callWithRetries("files", api -> api.listFiles(DATASET));
+    }
+
+    /** Release 0.5.0 folded a correction into a column file of any size. */
+    @Test
+    void exportRefusesAPartThatNoRestoreAcceptsBeforeTheUpgradeIsFinalized() {
+        createScenario(FeatureLevels.INITIAL);
+        scenario.cluster.rewriteProposals(command -> command instanceof ErasureCommands.ReplaceChunks compaction
+                ? new ErasureCommands.ReplaceChunks(
+                        compaction.ownerId(),
+                        DATASET,
+                        compaction.replacements().stream()
+                                .map(LargeCorrectionTest::enlargeColumnFile)
+                                .toList(),
+                        false)
+                : command);
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 1, _ -> "old");
+            scenario.updatePerson("old", "new", null);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "compaction", () -> scenario.listChunks().getFirst().hasEdits() ? "pending" : null);
+
+            assertThatThrownBy(() -> scenario.exportDataset(() -> {}))
+                    .hasMessageContaining("a restore accepts " + ExportApi.MAX_FILE_BYTES);
+        });
+    }
+
+    private static ErasureCommands.Replacement enlargeColumnFile(ErasureCommands.Replacement replacement) {
+        Blob columns = replacement.blobs().getLast();
+        return new ErasureCommands.Replacement(
+                replacement.replaced(),
+                replacement.successor(),
+                List.of(
+                        replacement.blobs().getFirst(),
+                        new Blob(columns.name(), ExportApi.MAX_FILE_BYTES, columns.checksum(), columns.replicas())),
+                replacement.rowCounts(),
+                null);
     }
 
     /** Each of the two corrections is within the limit. */

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExportApi;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.column.ColumnSizes;
@@ -45,11 +46,12 @@ public final class PartEncoder {
         this.edits = edits;
     }
 
-    /** Throws if this node cannot afford the part. */
+    /** Throws if this node cannot afford the part, or if a restore would refuse it. */
     long estimatePartBytes(Catalog catalog, Chunk chunk) {
         long partBytes = catalog.requireBlob(chunk.blobName()).size()
                 + new ColumnSizes(node, edits).estimateColumnBytes(catalog, chunk)
                 + (long) chunk.rowCount() * ROW_OVERHEAD_BYTES;
+        checkRestorable(chunk, partBytes);
         node.memory().checkAffordable(COPY_COUNT * partBytes, "exporting chunk " + chunk.blobName());
         return partBytes;
     }
@@ -61,8 +63,20 @@ public final class PartEncoder {
         try (MemoryBudget.Reservation reservation =
                 node.memory().reserveBytes(MemoryPool.IMPORTS, COPY_COUNT * partBytes)) {
             byte[] contents = createFile(catalog, chunk, deletedIds, layout);
+            checkRestorable(chunk, contents.length);
             reservation.forceResize(partBytes);
             return consumer.apply(contents);
+        }
+    }
+
+    /** The compaction splits such a chunk, but only from feature level 2 on. */
+    private static void checkRestorable(Chunk chunk, long partBytes) {
+        if (partBytes > ExportApi.MAX_FILE_BYTES) {
+            throw new ApiException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "the part of chunk " + chunk.blobName() + " would have " + partBytes
+                            + " bytes, but a restore accepts " + ExportApi.MAX_FILE_BYTES
+                            + "; run 'gngtree cluster finalize-upgrade', which lets the chunk be split, and export again");
         }
     }
 
