@@ -128,15 +128,20 @@ public record DatasetInput(
                                 : toMergedFile(second).firstRowId());
     }
 
-    /** Returns the record in which the file {@code fileId} shares its chunk with others, if it has a stored row. */
-    public Optional<InputFile> findMergedOwner(long fileId) {
-        return Optional.ofNullable(files.isEmpty() ? null : findFloor(files, InputFile::id, fileId))
-                .filter(file -> file.merged() != null
-                        && file.merged().containsFile(fileId)
-                        && file.decodeMergedFiles()
-                                        .get((int) (fileId - file.id()))
-                                        .storedRowCount()
-                                > 0);
+    /** Returns the records in which a file of {@code fileIds} with a stored row shares its chunk, in id order. Decodes each record once. */
+    public List<InputFile> listMergedOwners(Set<Long> fileIds) {
+        SortedMap<Long, InputFile> owners = new TreeMap<>();
+        for (long fileId : files.isEmpty() ? Set.<Long>of() : fileIds) {
+            InputFile file = findFloor(files, InputFile::id, fileId);
+            if (file.merged() != null && file.merged().containsFile(fileId)) {
+                owners.put(file.id(), file);
+            }
+        }
+        return owners.values().stream()
+                .filter(owner -> owner.decodeMergedFiles().stream()
+                        .anyMatch(member -> member.storedRowCount() > 0
+                                && fileIds.contains(member.identity().id())))
+                .toList();
     }
 
     /** Returns this input with {@code created} in place of the records from {@code firstFileId} to {@code lastReplacedId}. */
@@ -220,8 +225,9 @@ public record DatasetInput(
     /** Hides those of {@code fileIds} that are not removed already from the builds from {@code endBuildId} on. */
     DatasetInput removeFiles(Set<Long> fileIds, long endBuildId) {
         DatasetEdits changed = edits;
+        boolean hasMergedFile = !listMergedOwners(fileIds).isEmpty();
         for (long fileId : fileIds) {
-            if (findMergedOwner(fileId).isPresent()) {
+            if (hasMergedFile && !listMergedOwners(Set.of(fileId)).isEmpty()) {
                 throw MergeCommands.createMergedError(fileId);
             }
             changed = changed.dropFileName(fileId);

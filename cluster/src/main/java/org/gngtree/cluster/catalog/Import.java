@@ -93,16 +93,13 @@ public record Import(
         }
     }
 
-    /** Returns the ids of the merged files of {@code input} that the commit would replace, or nothing if it would be refused. */
-    public Set<Long> listReplacedMergedFiles(DatasetInput input) {
+    /** Returns the ids of the files of {@code input} that the commit would replace, or nothing if it would be refused. */
+    public Set<Long> listReplacedFiles(DatasetInput input) {
         if (!hasPendingFiles()) {
             return Set.of();
         }
         try {
-            return new FileAdmission(new FileStates(input, null), this, true)
-                    .getReplacedFileIds().stream()
-                            .filter(fileId -> input.findMergedOwner(fileId).isPresent())
-                            .collect(Collectors.toSet());
+            return new FileAdmission(new FileStates(input, null), this, true).getReplacedFileIds();
         } catch (ApiException _) {
             return Set.of();
         }

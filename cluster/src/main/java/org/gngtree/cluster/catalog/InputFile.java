@@ -3,6 +3,8 @@ package org.gngtree.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportedFile;
@@ -72,6 +74,12 @@ public record InputFile(
     /** Returns the number of imported files that this record stands for. */
     public int countFiles() {
         return merged == null ? 1 : merged.fileCount();
+    }
+
+    /** Returns a predicate that accepts each record with a file of one of {@code names}, and rarely another one. */
+    public static Predicate<InputFile> createNameFilter(Set<String> names) {
+        int[] hashes = names.stream().mapToInt(String::hashCode).sorted().toArray();
+        return file -> file.merged == null ? names.contains(file.name) : file.merged.mayContainKey(hashes);
     }
 
     /** Returns the files that this record has merged, if any. */

@@ -1,14 +1,17 @@
 package org.gngtree.cluster.erasure;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
@@ -23,6 +26,7 @@ import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.MergeCommands;
 import org.gngtree.cluster.catalog.MergedFile;
 import org.gngtree.cluster.catalog.SnapshotKey;
+import org.gngtree.cluster.ingest.ImportSupervisor;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.LostEdits;
@@ -34,6 +38,15 @@ public final class FileRegrouper {
     private static final Logger LOG = LoggerFactory.getLogger(FileRegrouper.class);
     private static final int MAX_ATTEMPT_COUNT = 3;
 
+    /** Each piece reads its whole source, so a chunk is split into more pieces in several steps. See journal/K845-replace-merged-files.md. */
+    private static final int MAX_PIECE_COUNT = 8;
+
+    /** Bounds the size of a command, and the work that a failure discards. */
+    private static final int MAX_BATCH_SPLIT_COUNT = 64;
+
+    private static final int PLANS_PER_WORKER = 4;
+    private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(15);
+
     private final NodeContext node;
 
     public FileRegrouper(NodeContext node) {
@@ -42,13 +55,16 @@ public final class FileRegrouper {
 
     /** Returns once the file {@code fileId} of {@code dataset} is not merged, if it exists. */
     public void isolateFile(String dataset, long fileId) {
-        isolateFiles(dataset, input -> input.findMergedOwner(fileId).isPresent() ? Set.of(fileId) : Set.of());
+        isolateFiles(dataset, _ -> Set.of(fileId));
     }
 
     /** Returns once no file that the commit of the open import {@code source} would replace is merged. */
     public void isolateReplacedFiles(Import source) {
         if (Boolean.TRUE.equals(source.files().replacesFiles())) {
-            isolateFiles(source.dataset(), source::listReplacedMergedFiles);
+            runWithKeepalive(source.id(), () -> {
+                isolateFiles(source.dataset(), source::listReplacedFiles);
+                return true;
+            });
         }
     }
 
@@ -74,27 +90,41 @@ public final class FileRegrouper {
     }
 
     private void isolateFiles(String name, Function<DatasetInput, Set<Long>> selector) {
+        long minSharingCount = Long.MAX_VALUE;
         for (int attemptCount = 0; attemptCount <= MAX_ATTEMPT_COUNT; attemptCount++) {
             Dataset dataset = node.catalogClient().readLatest().datasets().get(name);
-            Set<Long> fileIds = dataset == null ? Set.of() : selector.apply(dataset.input());
-            if (dataset == null || fileIds.isEmpty()) {
+            if (dataset == null) {
                 return;
+            }
+            Set<Long> fileIds = selector.apply(dataset.input());
+            List<InputFile> owners = dataset.input().listMergedOwners(fileIds);
+            if (owners.isEmpty()) {
+                return;
+            }
+            // Every split lowers this count, also that of a concurrent request.
+            long sharingCount =
+                    owners.stream().mapToLong(owner -> owner.countFiles() - 1).sum();
+            if (sharingCount < minSharingCount) {
+                minSharingCount = sharingCount;
+                attemptCount = 0;
             }
             // The pieces would hide the orphaned successor of the chunk, which can be the only file with a correction.
             new LostEdits(node.getCatalog()).checkReadable(node.getCatalog(), name);
             if (!dataset.input().edits().exports().isEmpty()) {
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE,
-                        "file " + Collections.min(fileIds) + " shares a chunk that export "
+                        "file "
+                                + Collections.min(fileIds.stream()
+                                        .filter(id -> id >= owners.getFirst().id())
+                                        .toList())
+                                + " shares a chunk that export "
                                 + dataset.input().edits().exports().firstKey()
                                 + " is reading; retry when that has ended");
             }
             regroupFiles(
                     dataset,
-                    fileIds.stream()
-                            .sorted()
-                            .flatMap(fileId -> dataset.input().findMergedOwner(fileId).stream())
-                            .distinct()
+                    owners.stream()
+                            .limit(MAX_BATCH_SPLIT_COUNT)
                             .map(owner -> planSplit(owner, fileIds))
                             .toList(),
                     (plan, error) -> {
@@ -119,7 +149,29 @@ public final class FileRegrouper {
             boolean startsPiece = fileCounts.isEmpty() || fileIds.contains(fileId) || fileIds.contains(fileId - 1);
             fileCounts.add(startsPiece ? 1 : fileCounts.removeLast() + 1);
         }
-        return new Plan(List.of(owner), fileCounts);
+        int groupSize = Math.ceilDiv(fileCounts.size(), MAX_PIECE_COUNT);
+        List<Integer> groupCounts = new ArrayList<>();
+        for (int index = 0; index < fileCounts.size(); index++) {
+            groupCounts.add(fileCounts.get(index) + (index % groupSize == 0 ? 0 : groupCounts.removeLast()));
+        }
+        return new Plan(List.of(owner), groupCounts);
+    }
+
+    /** Keeps the leader from aborting the import {@code importId} as idle while {@code work} runs. */
+    private <T> T runWithKeepalive(long importId, Supplier<T> work) {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        node.scheduler().startThread(() -> {
+            while (!node.tasks().awaitDone(completion, KEEPALIVE_INTERVAL)) {
+                Tasks.tryAction(
+                        "Renewing import " + importId,
+                        () -> node.catalogClient().callLeader(ImportSupervisor.KEEP_ALIVE, importId));
+            }
+        });
+        try {
+            return work.get();
+        } finally {
+            completion.complete(null);
+        }
     }
 
     private boolean regroupFiles(Dataset dataset, List<Plan> plans, BiConsumer<Plan, ApiException> onFailure) {
@@ -132,15 +184,21 @@ public final class FileRegrouper {
                         EditCommands.createOwner(dataset, node.scheduler().getRandomLong()));
         AtomicInteger nextIndex = new AtomicInteger();
         try {
-            List<Optional<MergeCommands.Regrouping>> results = node.tasks()
-                    .mapParallel(plans, Math.max(1, catalog.listWorkers().size()), plan -> {
-                        try {
-                            return Optional.of(rewriteFiles(dataset, ownerId, nextIndex, plan));
-                        } catch (ApiException error) {
-                            onFailure.accept(plan, error);
-                            return Optional.empty();
-                        }
-                    });
+            List<Optional<MergeCommands.Regrouping>> results = runWithKeepalive(
+                    ownerId,
+                    () -> node.tasks()
+                            .mapParallel(
+                                    plans,
+                                    PLANS_PER_WORKER
+                                            * Math.max(1, catalog.listWorkers().size()),
+                                    plan -> {
+                                        try {
+                                            return Optional.of(rewriteFiles(dataset, ownerId, nextIndex, plan));
+                                        } catch (ApiException error) {
+                                            onFailure.accept(plan, error);
+                                            return Optional.empty();
+                                        }
+                                    }));
             return node.catalogClient()
                             .submitCommand(new MergeCommands.RegroupFiles(
                                     ownerId,

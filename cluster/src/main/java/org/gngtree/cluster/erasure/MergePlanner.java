@@ -2,12 +2,17 @@ package org.gngtree.cluster.erasure;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.gngtree.api.ImportSession;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.InputReaders;
+import org.gngtree.cluster.column.ColumnSizes;
 import org.gngtree.cluster.config.ClusterSettings;
 
 /** Selects the small files to merge. See journal/merged-files.md. */
@@ -39,8 +44,10 @@ final class MergePlanner {
         InputReaders readers = new InputReaders(catalog, dataset);
         List<List<InputFile>> merges = new ArrayList<>();
         List<InputFile> neighbours = new ArrayList<>();
+        Predicate<InputFile> isReplaced = InputFile.createNameFilter(listReplacedNames());
         for (InputFile file : readers.allowsMerging() ? dataset.input().files() : List.<InputFile>of()) {
             boolean isCandidate = new Size(file).fitsLimits(file, SMALL_DIVISOR)
+                    && !isReplaced.test(file)
                     && file.chunks().stream().allMatch(isDue);
             if (!neighbours.isEmpty() && !(isCandidate && readers.canMerge(neighbours.getLast(), file))) {
                 merges.addAll(divideFiles(neighbours));
@@ -52,6 +59,16 @@ final class MergePlanner {
         }
         merges.addAll(divideFiles(neighbours));
         return merges;
+    }
+
+    /** The commit of an import splits off the files that it replaces in several steps, which a merge would undo. */
+    private Set<String> listReplacedNames() {
+        return catalog.imports().values().stream()
+                .filter(source -> source.state() == Import.State.OPEN
+                        && source.dataset().equals(dataset.name())
+                        && Boolean.TRUE.equals(source.files().replacesFiles()))
+                .flatMap(source -> source.files().fingerprints().keySet().stream())
+                .collect(Collectors.toSet());
     }
 
     private List<List<InputFile>> divideFiles(List<InputFile> neighbours) {
@@ -74,6 +91,7 @@ final class MergePlanner {
 
     private final class Size {
         private long rowCount;
+        private long columnBytes;
         private int chunkCount;
         private int fileCount;
 
@@ -82,17 +100,21 @@ final class MergePlanner {
         }
 
         Size addFile(InputFile file) {
-            file.chunks().forEach(chunk -> rowCount += chunk.rowCount());
+            for (Chunk chunk : file.chunks()) {
+                rowCount += chunk.rowCount();
+                columnBytes += ColumnSizes.getStoredBytes(catalog, chunk);
+            }
             chunkCount += file.chunks().size();
             fileCount += file.countFiles();
             return this;
         }
 
-        /** The limit of rows is that of an import of {@code file}. */
+        /** The limits of rows and column bytes are those of an import of {@code file}. */
         boolean fitsLimits(InputFile file, int divisor) {
             int maxRowCount = settings.computeMaxChunkRowCount(
                     dataset.dimension(), file.chunks().getFirst().labelBlobName() != null);
             return rowCount <= maxRowCount / divisor
+                    && columnBytes <= ImportSession.MAX_CHUNK_BYTES / divisor
                     && chunkCount <= MAX_CHUNK_COUNT / divisor
                     && fileCount <= MAX_FILE_COUNT / divisor;
         }
