@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * Runs the queued builds on the leader, one at a time. The builds of a dataset run in submission order.
  *
  * <p>A build that meets an unavailable resource waits, says why, and lets the builds of other datasets overtake it. It
- * fails only if rows of its input cannot be restored or a defect recurs.
+ * fails only if rows, values or edits of its input cannot be restored or a defect recurs.
  */
 public final class BuildQueue {
     private static final Logger LOG = LoggerFactory.getLogger(BuildQueue.class);
@@ -57,6 +57,7 @@ public final class BuildQueue {
     private final Leadership leadership;
     private final InputRepair inputRepair;
 
+    private final LostFileDetector lostFiles;
     private final Map<String, Long> lossNanoTimes = new HashMap<>();
 
     public BuildQueue(BuildServices services, Leadership leadership, InputRepair inputRepair) {
@@ -64,6 +65,7 @@ public final class BuildQueue {
         this.node = services.node;
         this.leadership = leadership;
         this.inputRepair = inputRepair;
+        this.lostFiles = new LostFileDetector(node, leadership, LOSS_CONFIRMATION_DELAY);
     }
 
     /** Runs builds until the leadership ends. */
@@ -106,8 +108,12 @@ public final class BuildQueue {
             } catch (RuntimeException cause) {
                 String reason = String.valueOf(Tasks.toApiException(cause).getMessage());
                 LOG.debug("Build {} cannot run: {}", buildId, reason);
+                Tasks.tryAction(
+                        "Failing build " + buildId,
+                        () -> lostFiles.findPermanentLoss(buildId, reason).ifPresent(loss -> failBuild(buildId, loss)));
                 node.tasks().sleep(RETRY_DELAY);
-                if (node.tasks().hasElapsed(startNanoTime, YIELD_DELAY)
+                if (isUnfinished(buildId)
+                        && node.tasks().hasElapsed(startNanoTime, YIELD_DELAY)
                         && Tasks.tryAction("Reporting build " + buildId, () -> reportWaitingReason(buildId, reason))) {
                     return;
                 }
@@ -260,11 +266,12 @@ public final class BuildQueue {
                         ? Optional.of("internal error: " + error.getMessage())
                         : error.getCode() == ErrorCode.REQUEST_TOO_LARGE
                                 ? Optional.of(String.valueOf(error.getMessage()))
-                                : findLostInput(buildId, startNanoTime);
+                                : findLostInput(buildId, startNanoTime)
+                                        .or(() -> lostFiles.findPermanentLoss(
+                                                buildId, String.valueOf(error.getMessage())));
                 if (failure.isPresent()
                         && leadership.getCatalog().requireBuild(buildId).version() == null) {
-                    leadership.commitCommand(new BuildCommands.FinishBuild(
-                            buildId, BuildState.FAILED, Build.Outcome.createUncommitted(failure.get())));
+                    failBuild(buildId, failure.get());
                 } else if (node.tasks().hasElapsed(stallNanoTime, YIELD_DELAY) && canAnotherBuildRun(buildId)) {
                     progress.commitProgress();
                     return;
@@ -273,6 +280,11 @@ public final class BuildQueue {
                 }
             }
         }
+    }
+
+    private void failBuild(long buildId, String reason) {
+        leadership.commitCommand(
+                new BuildCommands.FinishBuild(buildId, BuildState.FAILED, Build.Outcome.createUncommitted(reason)));
     }
 
     private Optional<String> findMissingRows(long buildId) {

@@ -1,15 +1,18 @@
 package org.gngtree.cluster.repair;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
@@ -17,6 +20,7 @@ import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.data.ChunkIds;
@@ -58,13 +62,20 @@ public final class ChunkRestorer {
         int rowCount = lost.chunk().rowCount();
         Catalog catalog = node.catalogClient().awaitRevision(lost.revision());
         Blob original = catalog.requireBlob(lost.chunk().blobName());
-        IdSet erasedIds = edits.loadIds(lost.listErasedEditNames(catalog));
+        List<IdSet> gapIds = new ArrayList<>();
+        List<Edit> unreadableEdits = new ArrayList<>();
+        for (Edit edit : lost.listGapEdits(catalog)) {
+            if (!Tasks.tryAction(
+                    "Reading " + edit.fileName(), () -> gapIds.add(edits.loadIds(List.of(edit.fileName()))))) {
+                unreadableEdits.add(edit);
+            }
+        }
         long pageBytes = 2L * SOURCE_CONCURRENCY * node.settings().transferBytes();
         try (var _ = node.memory()
                 .reserveBytes(
                         MemoryPool.IMPORTS,
                         original.size() + (long) rowCount * ChunkAssembly.BYTES_PER_ROW + pageBytes)) {
-            ChunkAssembly assembly = new ChunkAssembly(lost, erasedIds);
+            ChunkAssembly assembly = new ChunkAssembly(lost, IdSet.uniteSets(gapIds));
             List<Search> searches = node
                     .tasks()
                     .mapParallel(request.workers, SOURCE_CONCURRENCY, worker -> searchWorker(worker, lost, assembly))
@@ -72,8 +83,20 @@ public final class ChunkRestorer {
                     .flatMap(Optional::stream)
                     .toList();
             int missingRowCount = assembly.countMissingRows();
+            checkUnreadableEdits(unreadableEdits, missingRowCount);
             Blob blob = missingRowCount == rowCount ? null : storeRows(lost, original, assembly);
             return new Result(blob, missingRowCount, assembly.formatMissingIds(MAX_REPORTED_RANGE_COUNT), searches);
+        }
+    }
+
+    /** The checksums prove that a complete chunk has no erased row. A partial file needs the ids of each edit whose rows a file can still have. */
+    private static void checkUnreadableEdits(List<Edit> unreadableEdits, int missingRowCount) {
+        for (Edit edit : unreadableEdits) {
+            if (missingRowCount < 0 || (missingRowCount > 0 && !edit.erased())) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "edit file " + edit.fileName() + " is unreadable, and may list erased rows of the chunk");
+            }
         }
     }
 

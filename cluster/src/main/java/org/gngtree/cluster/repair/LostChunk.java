@@ -30,14 +30,13 @@ record LostChunk(long revision, Chunk chunk, int dimension, String dataset) {
         return chunks;
     }
 
-    /** Returns the edit files that list the gaps of the chunk. The row files of a retired version can still have those rows. */
-    List<String> listErasedEditNames(Catalog catalog) {
+    /** Returns the edits that can list the gaps of the chunk. The row files of a retired version can still have those rows. */
+    List<Edit> listGapEdits(Catalog catalog) {
         return !chunk.hasGaps()
                 ? List.of()
                 : catalog.requireDataset(dataset).input().edits().edits().stream()
                         .filter(edit -> chunk.deletions().stream()
                                 .noneMatch(deletion -> deletion.revision() == edit.revision()))
-                        .map(Edit::fileName)
                         .toList();
     }
 

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.ChunkIds;
@@ -34,9 +36,10 @@ public final class ChunkReader {
                 .mapToInt(id -> file.getIds().findRow((int) (id - chunk.firstId())))
                 .filter(row -> row >= 0)
                 .toArray();
-        if (chunk.rowCount() - deletedRows.length != chunk.countLiveRows()) {
+        int storedRowCount = file.getRowCount();
+        if (storedRowCount - deletedRows.length != chunk.countLiveRows()) {
             throw new IllegalArgumentException("deletedIds has %d rows of %s, expected %d"
-                    .formatted(deletedRows.length, chunk.blobName(), chunk.rowCount() - chunk.countLiveRows()));
+                    .formatted(deletedRows.length, chunk.blobName(), storedRowCount - chunk.countLiveRows()));
         }
         this.file = file;
         this.chunk = chunk;
@@ -62,6 +65,32 @@ public final class ChunkReader {
         return (long) chunk.rowCount() * dimension * Float.BYTES <= MAX_CACHED_BYTES
                 ? store.readBlob(name, workClass, reader)
                 : store.streamBlob(name, workClass, reader);
+    }
+
+    /** Like {@link #readChunk}, but reads the partial file of a lost chunk instead. Throws unless that has every live row. */
+    public static <T> T readSurvivingRows(
+            BlobStore store,
+            String fileName,
+            Chunk chunk,
+            long[] deletedIds,
+            int dimension,
+            Scheduler.WorkClass workClass,
+            Action<T> action) {
+        return store.streamBlob(fileName, workClass, source -> {
+            ChunkFile file = ChunkFile.open(source, fileName);
+            int blockRowCount = chooseBlockRowCount(0, dimension);
+            long contentHash = 0;
+            for (int start = 0; start < file.getRowCount(); start += blockRowCount) {
+                contentHash += InputChecksum.sumContents(
+                        chunk.firstId(),
+                        file.readRows(start, Math.min(blockRowCount, file.getRowCount() - start), chunk.firstId()),
+                        id -> Arrays.binarySearch(deletedIds, id) < 0);
+            }
+            if (contentHash != chunk.computeLiveContentHash()) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "live rows of " + chunk.blobName() + " are lost");
+            }
+            return action.readRows(new ChunkReader(file, chunk, deletedIds, dimension));
+        });
     }
 
     /** Returns the size of the blocks for work that is efficient from {@code preferredRowCount} rows. */

@@ -22,7 +22,7 @@ import org.gngtree.cluster.runtime.Tasks;
 
 /**
  * Restores a file of which every replica is damaged, by a majority vote on each byte. That succeeds if the replicas are
- * damaged at different positions. Label files need it, because nothing else duplicates them.
+ * damaged at different positions. Label files and edit files need it, because nothing else duplicates them.
  */
 final class ReplicaMerger {
     /** The reply has the requested bytes, and then the {@link BitSet} of those that are unreadable or beyond the end of the file. */

@@ -195,7 +195,7 @@ public final class ReplicaReconciler {
             return false;
         }
         return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(blob, onUnreachable))
-                || (BlobKind.LABELS.matchesName(name)
+                || ((BlobKind.LABELS.matchesName(name) || BlobKind.EDIT.matchesName(name))
                         && Tasks.tryAction("Merging " + name, () -> merger.mergeReplicas(blob)));
     }
 

@@ -8,6 +8,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.column.ChunkColumnService;
 import org.gngtree.cluster.column.ColumnSizes;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.core.attributes.AttributeChecksum;
@@ -99,7 +100,6 @@ record ChunkSliceReader(
     }
 
     private <T> T readChunk(ChunkReader.Action<T> action) {
-        return ChunkReader.readChunk(
-                files.store(), slice.chunk(), files.edits().listDeletedIds(slice.chunk()), input.dimension(), action);
+        return files.readChunk(slice.chunk(), input.dimension(), Scheduler.WorkClass.BACKGROUND, action);
     }
 }

@@ -2,8 +2,10 @@ package org.gngtree.cluster.build.source;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.PartialChunks;
 
 /**
  * The slice of the live rows of a chunk that one task scans.
@@ -32,7 +34,13 @@ public record Partition(Chunk chunk, int firstRow, int rowCount, int replicaOffs
         return partitions;
     }
 
+    /** Returns the workers on which {@link SourceFiles#readChunk} can succeed. */
     public List<String> getReplicas(Catalog catalog) {
-        return catalog.requireBlob(chunk.blobName()).replicas();
+        Blob original = catalog.requireBlob(chunk.blobName());
+        return chunk.deletions().isEmpty()
+                ? original.replicas()
+                : PartialChunks.findBlob(catalog, chunk.blobName())
+                        .orElse(original)
+                        .replicas();
     }
 }

@@ -78,12 +78,6 @@ record SliceReader(SourceFiles files, Partition slice, int dimension) {
     }
 
     private <T> T readChunk(Scheduler.WorkClass workClass, ChunkReader.Action<T> action) {
-        return ChunkReader.readChunk(
-                files.store(),
-                slice.chunk(),
-                files.edits().listDeletedIds(slice.chunk()),
-                dimension,
-                workClass,
-                action);
+        return files.readChunk(slice.chunk(), dimension, workClass, action);
     }
 }

@@ -1,0 +1,245 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gngtree.simulation.DeletionScenario.ALL_ROWS;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Destroys all replicas of a column file, an edit file or an edited chunk, and checks the recovery that the manual describes. */
+class LostFileTest {
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Client client = scenario.client;
+
+    @Test
+    void buildWithALostColumnFileFailsOnceAllWorkersAreUp() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("second.csv", 1, _ -> "new");
+            Chunk chunk = scenario.listChunks().getLast();
+            List<String> holders = cluster.getCommittedCatalog()
+                    .requireBlob(chunk.labelBlobName())
+                    .replicas();
+            SimulatedNode absent = cluster.listNodes(node -> node.isWorker() && !holders.contains(node.getName()))
+                    .getFirst();
+            absent.getMachine().cutPower();
+            scenario.destroyFile(chunk.labelBlobName());
+            long buildId = scenario.submitBuild();
+            client.sleep(Duration.ofMinutes(3));
+            assertThat(scenario.scripted.builds.getStatus(buildId).state().isFinal())
+                    .isFalse();
+
+            scenario.scripted.buildHistory.expectFailure();
+            cluster.startNode(absent);
+
+            assertThat(awaitFinalState(buildId).error()).contains(chunk.labelBlobName(), "files with ids 2,");
+            scenario.removeFile(2);
+            scenario.importFile("second.csv", 1, _ -> "new");
+            scenario.buildVersion();
+        });
+    }
+
+    @ParameterizedTest(name = "correction: {0}")
+    @ValueSource(booleans = {false, true})
+    void buildWithALostEditFileFailsAndNamesTheFilesToImportAgain(boolean isCorrection) {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("second.csv", 1, row -> row < 10 ? "edited" : "new");
+            scenario.buildVersion();
+            if (isCorrection) {
+                scenario.updatePerson("edited", "renamed", null);
+            } else {
+                scenario.deletePersons("edited");
+            }
+            String name = scenario.listEdits().getFirst().fileName();
+            destroyAndRestart(name);
+            scenario.scripted.buildHistory.expectFailure();
+
+            assertThat(awaitFinalState(scenario.submitBuild()).error()).contains(name, "files with ids 2,");
+
+            Convergence convergence = scenario.scripted.convergence;
+            convergence.runWithDeadline("removal", () -> scenario.removeFile(2));
+            convergence.runWithDeadline("import", () -> scenario.importFile("edited-copy.csv", 1, _ -> "new"));
+            scenario.setRetention(1);
+            assertThat(awaitFinalState(scenario.submitBuild()).state()).isEqualTo(BuildState.COMMITTED);
+            convergence.runWithDeadline(
+                    "query",
+                    () -> assertThat(client.callWithRetries("query", api -> api.runQuery(DATASET, ALL_ROWS))
+                                    .ids())
+                            .hasSize(2200));
+            convergence.runWithDeadline("deletion", () -> scenario.deletePersons("p1"));
+            convergence.runWithDeadline("build", scenario::buildVersion);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K844: nothing recreates or discards a lost edit file, so queries get 503 until its files are imported again")
+    void queriesContinueAfterTheLossOfAnEditFile() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p1");
+            destroyAndRestart(scenario.listEdits().getFirst().fileName());
+
+            scenario.scripted.convergence.runWithDeadline(
+                    "query",
+                    () -> scenario.checkAnswer(
+                            ALL_ROWS, client.callWithRetries("query", api -> api.runQuery(DATASET, ALL_ROWS))));
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K846: the lost file of a correction cannot be rewritten, so no later erasure completes")
+    void erasureCompletesOnceNoChunkNeedsALostCorrection() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("second.csv", 1, _ -> "new");
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            scenario.updatePerson("new", "renamed", null);
+            destroyAndRestart(scenario.listEdits().getFirst().fileName());
+            scenario.scripted.convergence.runWithDeadline("recovery", () -> {
+                scenario.removeFile(2);
+                scenario.buildVersion();
+            });
+
+            scenario.awaitErasure();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K727: a merged file is split off before its removal, which needs the rows of the lost chunk")
+    void fileOfALostMergedChunkCanBeRemoved() {
+        scenario.setChunkRowCount(4);
+        scenario.scripted.runUnchecked(() -> {
+            IntStream.range(0, 64).forEach(index -> scenario.importFile("file-" + index, 1, _ -> "p" + index));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "merge", () -> scenario.listChunks().size() == 1 ? null : "pending");
+            destroyAndRestart(scenario.listChunks().getFirst().blobName());
+
+            scenario.scripted.convergence.runWithDeadline("removal", () -> scenario.removeFile(1));
+        });
+    }
+
+    @Test
+    void editFileIsRestoredFromReplicasThatAreDamagedAtDifferentPositions() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p1");
+            String name = scenario.listEdits().getFirst().fileName();
+            List<SimulatedNode> holders =
+                    scenario.scripted.listHolders(cluster.getCommittedCatalog().requireBlob(name));
+            for (int index = 0; index < holders.size(); index++) {
+                holders.get(index).getMachine().getDisk().getFiles().get(name).invertByte(index);
+            }
+            restartNodes();
+
+            assertThat(awaitFinalState(scenario.submitBuild()).state()).isEqualTo(BuildState.COMMITTED);
+        });
+    }
+
+    @Test
+    void chunkWithGapsIsRestoredWithoutTheFilesOfErasedEdits() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p1");
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            scenario.awaitErasure();
+            Chunk chunk = scenario.listChunks().getFirst();
+            assertThat(chunk.hasGaps()).isTrue();
+            scenario.listEdits().stream().map(Edit::fileName).forEach(scenario::destroyFile);
+            destroyAndRestart(chunk.blobName());
+
+            scenario.scripted.convergence.waitUntilResolved(
+                    "restoration",
+                    () -> cluster.listNodes(node -> node.getMachine().getDisk().hasIntactFile(chunk.blobName()))
+                                            .size()
+                                    < 3
+                            ? "pending"
+                            : null);
+
+            scenario.verifyVersions();
+        });
+    }
+
+    /** The first version has no row files, and keeps the deleted rows from being erased. */
+    @ParameterizedTest(name = "with gaps: {0}")
+    @ValueSource(booleans = {false, true})
+    void buildReadsALostChunkOfWhichOnlyDeletedRowsAreMissing(boolean hasGaps) {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 2, row -> "p" + row % 10);
+            if (hasGaps) {
+                scenario.deletePersons("p5");
+                scenario.awaitErasure();
+            }
+            BuildRequest request = new BuildRequest(1L, 3, 16, new ExecutionPlan(null, ExecutionPlan.RowFiles.NONE));
+            scenario.awaitBuild(client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "first"))
+                    .id());
+            client.callWithRetries("pin", api -> api.pinVersion(DATASET, 1, "pin"));
+            scenario.deletePersons("p0", "p3");
+            scenario.buildVersion();
+            destroyAndRestart(scenario.listChunks().getFirst().blobName());
+            client.sleep(Duration.ofMinutes(1));
+
+            scenario.scripted.convergence.runWithDeadline("build", scenario::buildVersion);
+
+            scenario.checkAnswer(ALL_ROWS, client.callWithRetries("query", api -> api.runQuery(DATASET, ALL_ROWS)));
+        });
+    }
+
+    @Test
+    void buildFailsIfALostChunkWithDeletionsLacksALiveRow() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("second.csv", 1, row -> "q" + row % 10);
+            BuildRequest request = new BuildRequest(1L, 3, 16, new ExecutionPlan(null, ExecutionPlan.RowFiles.NONE));
+            scenario.awaitBuild(client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "first"))
+                    .id());
+            scenario.deletePersons("q0");
+            Blob chunk = cluster.getCommittedCatalog()
+                    .requireBlob(scenario.listChunks().getLast().blobName());
+            scenario.scripted
+                    .listHolders(chunk)
+                    .forEach(node -> node.getMachine()
+                            .getDisk()
+                            .getFiles()
+                            .get(chunk.name())
+                            .truncateContents((int) chunk.size() / 2));
+            restartNodes();
+            scenario.scripted.buildHistory.expectFailure();
+
+            assertThat(awaitFinalState(scenario.submitBuild()).error()).contains("rows are missing");
+        });
+    }
+
+    private void destroyAndRestart(String fileName) {
+        scenario.destroyFile(fileName);
+        restartNodes();
+    }
+
+    /** Clears the caches of decoded edit files. */
+    private void restartNodes() {
+        cluster.getNodes().forEach(node -> node.getMachine().killProcess());
+        cluster.getNodes().forEach(cluster::startNode);
+        scenario.scripted.convergence.awaitNodes();
+    }
+
+    private BuildStatus awaitFinalState(long buildId) {
+        scenario.scripted.convergence.waitUntilResolved("build", () -> {
+            BuildStatus status = scenario.scripted.builds.getStatus(buildId);
+            return status.state().isFinal() ? null : String.valueOf(status.waitingReason());
+        });
+        return scenario.scripted.builds.getStatus(buildId);
+    }
+}
