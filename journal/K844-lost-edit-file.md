@@ -1,0 +1,18 @@
+# K844: one lost edit file stops the queries of a dataset
+
+**Found by** an independent model tester (core).
+
+**Symptom.** After all replicas of one deletion's file were destroyed, queries and deletions got 503, and a build waited for ever.
+
+**Cause.** The file is the only record of its ids. Without them, a query could return deleted rows, so it must fail.
+
+**Partial fix.** The build now fails and names the imported files that the edit concerns ([K843](K843-lost-column-file.md)). Once those are removed and imported again, a build commits and queries work.
+Replicas that are damaged at different positions are now combined by a vote, like those of column files.
+
+**Open.** The recovery changes the ids of intact rows, and cannot remove a merged file ([K727](K727-lost-merged-chunk.md)). A lost correction also blocks erasure ([K846](K846-lost-correction-blocks-erasure.md)).
+
+**Options, none built.** The catalog has only a count and a sum of hashes per chunk, which identify one deleted row but not several. A copy on every worker would not have helped the three workers of the report.
+Discarding the edit on request needs a new command, which must recompute the live ranges of all later deletions and end each version that was built without those rows.
+
+**Tests.** `LostFileTest.buildWithALostEditFileFailsAndNamesTheFilesToImportAgain` and `editFileIsRestoredFromReplicasThatAreDamagedAtDifferentPositions`.
+`queriesContinueAfterTheLossOfAnEditFile` is expected to fail.
