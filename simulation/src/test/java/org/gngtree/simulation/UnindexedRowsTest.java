@@ -6,6 +6,7 @@ import static org.gngtree.simulation.DeletionScenario.ALL_ROWS;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 import static org.gngtree.simulation.DeletionScenario.DIMENSION;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -31,6 +32,8 @@ import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches with {@code include_unindexed} after each kind of change, without a retry, and compares the answers with the model's scan. */
 class UnindexedRowsTest {
@@ -153,6 +156,77 @@ class UnindexedRowsTest {
                 scenario.cluster.startNode(worker);
                 scenario.scripted.convergence.awaitNodes();
             }
+        });
+    }
+
+    /** Three workers with adjacent names own the segment, wherever it lies on the ring. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void successiveLossesOfAdjacentWorkersLeaveTheRowsSearchable(int firstIndex) {
+        DeletionScenario losses = new DeletionScenario(new ScriptedCluster(6, 1));
+        losses.scripted.runUnchecked(() -> {
+            losses.importFile("new.csv", 1, _ -> "new");
+            for (int index = firstIndex; index < firstIndex + 3; index++) {
+                losses.cluster.getNode("worker-" + index % 6).getMachine().killProcess();
+                losses.client.sleep(Duration.ofMinutes(2));
+            }
+
+            assertThat(losses.client
+                            .callNode(
+                                    losses.cluster.getNode("coordinator-0"),
+                                    api -> api.runQuery(DATASET, ALL_CURRENT_ROWS))
+                            .ids())
+                    .hasSize(DeletionScenario.CHUNK_ROW_COUNT);
+        });
+    }
+
+    /** The added workers of each zone have adjacent names. No failure is known before the query. */
+    @ParameterizedTest
+    @ValueSource(strings = {"zone-0", "zone-1"})
+    void lossOfAZoneLeavesTheRowsSearchable(String zone) {
+        DeletionScenario losses = new DeletionScenario(new ScriptedCluster(3, 3));
+        losses.scripted.runUnchecked(() -> {
+            List.of("zone-0", "zone-0", "zone-0", "zone-1", "zone-1", "zone-1").forEach(losses.cluster::addWorker);
+            losses.scripted.convergence.awaitNodes();
+            List<String> datasets =
+                    IntStream.range(0, 20).mapToObj(index -> "d" + index).toList();
+            datasets.forEach(dataset -> losses.client.callWithRetries(
+                    "generate",
+                    api -> api.generateDataset(dataset, new GenerateRequest(10, "uniform", 1, 2, false), "key")));
+            losses.cluster
+                    .listNodes(node ->
+                            node.isWorker() && node.getDescriptor().zone().equals(zone))
+                    .forEach(node -> node.getMachine().killProcess());
+
+            QueryRequest query = QueryRequest.createKnn(new float[2], 10).withIncludeUnindexed(true);
+            for (String dataset : datasets) {
+                assertThat(losses.client
+                                .callNode(losses.cluster.getNode("coordinator-0"), api -> api.runQuery(dataset, query))
+                                .ids())
+                        .hasSize(10);
+            }
+        });
+    }
+
+    @Test
+    void cancelledBuildOfARemovedFileIsNotAwaited() {
+        ScriptedCluster scripted = createSmallCluster();
+        Client caller = scripted.client;
+        QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
+        Consumer<ErrorCode> generateAndQuery = expectedCode -> {
+            caller.callWithRetries(
+                    "generate",
+                    api -> api.generateDataset(
+                            DATASET, new GenerateRequest(15_000L, "duplicates", 1L, 256, null), expectedCode.name()));
+            assertThatThrownBy(() -> caller.callNode(caller.drawNode(), api -> api.runQuery(DATASET, query)))
+                    .hasFieldOrPropertyWithValue("code", expectedCode);
+        };
+        scripted.runUnchecked(() -> {
+            generateAndQuery.accept(ErrorCode.UNAVAILABLE);
+            scripted.builds.cancelBuild(scripted.builds.listBuilds().getFirst().id());
+            caller.callWithRetries("remove", api -> api.removeFile(DATASET, 1));
+
+            generateAndQuery.accept(ErrorCode.CONFLICT);
         });
     }
 

@@ -7,7 +7,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Snapshot;
@@ -29,6 +33,10 @@ final class TailPlan {
     private final TailMethods.DatasetId datasetId;
     private final List<Chunk> chunks;
     private final List<String> workers;
+
+    /** The workers of each zone. */
+    private final List<List<String>> zones;
+
     private final int groupCount;
 
     /** Exceeds 1 if the workers cannot cache the tail. */
@@ -43,6 +51,10 @@ final class TailPlan {
         datasetId = TailMethods.DatasetId.fromCatalog(catalog, snapshot.dataset());
         chunks = snapshot.selectUnindexedChunks().listChunks();
         workers = catalog.listAcceptingWorkers().isEmpty() ? catalog.listWorkers() : catalog.listAcceptingWorkers();
+        zones = List.copyOf(workers.stream()
+                .collect(Collectors.groupingBy(
+                        name -> catalog.requireMember(name).descriptor().zone(), TreeMap::new, Collectors.toList()))
+                .values());
         groupCount = Math.max(1, workers.size() / MIN_GROUP_WORKER_COUNT);
         long subtreeBytes = workers.stream()
                 .mapToLong(name ->
@@ -92,18 +104,33 @@ final class TailPlan {
         return loadFactor > 1 ? OptionalLong.of((long) (countRows() / loadFactor)) : OptionalLong.empty();
     }
 
-    /** Returns the workers that {@code receiver} tries for {@code segment}: the owner in its own group, those in other groups, then their successors. */
-    List<String> listWorkers(Segment segment, String receiver) {
+    /**
+     * Returns the workers that {@code receiver} tries for {@code segment}: the owner in its own group, those in other groups, then their successors.
+     * Those can share a zone or be down for good, so workers for which {@code isDown} is false follow, and workers of different zones.
+     */
+    List<String> listWorkers(Segment segment, String receiver, Predicate<String> isDown) {
         Set<String> candidates = new LinkedHashSet<>();
+        long segmentPosition = datasetId.key().hashCode() + segment.index();
         for (int rank = 0; rank < Math.min(workers.size(), Catalog.MAX_REPLICA_COUNT * groupCount); rank++) {
             long group = Math.floorMod(receiver.hashCode() + (long) rank, groupCount);
-            long position = datasetId.key().hashCode()
-                    + segment.index()
-                    + group * workers.size() / groupCount
-                    + rank / groupCount;
+            long position = segmentPosition + group * workers.size() / groupCount + rank / groupCount;
             candidates.add(workers.get(Math.floorMod(position, workers.size())));
         }
+        if (candidates.stream().filter(isDown.negate()).count() < Math.min(workers.size(), Catalog.MAX_REPLICA_COUNT)) {
+            candidates.addAll(
+                    selectSuccessors(workers.stream().filter(isDown.negate()).toList(), segmentPosition));
+        }
+        for (List<String> zone : selectSuccessors(zones, segmentPosition)) {
+            candidates.add(zone.get(Math.floorMod(segmentPosition, zone.size())));
+        }
         return List.copyOf(candidates);
+    }
+
+    /** Returns as many elements of {@code ring} from {@code position} on as a file has replicas. */
+    private static <T> List<T> selectSuccessors(List<T> ring, long position) {
+        return IntStream.range(0, Math.min(ring.size(), Catalog.MAX_REPLICA_COUNT))
+                .mapToObj(rank -> ring.get(Math.floorMod(position + rank, ring.size())))
+                .toList();
     }
 
     /** Returns {@code segment} with its chunks from {@code firstId} on, and their replicas in {@code catalog}. */

@@ -86,6 +86,11 @@ public final class TailPlanner {
                                         .map(last -> new BuildRequest(last.seed(), null, last.leafSize(), last.plan()))
                                         .orElse(new BuildRequest(null, null, null)),
                                 node.scheduler().getEpochMillis())));
+        // The key can denote a build that has ended before the dataset's first file was imported.
+        Build build = node.getCatalog().builds().get(buildId);
+        if (build == null || (build.state().isFinal() && build.version() == null)) {
+            return new ApiException(ErrorCode.CONFLICT, problem + "submit a build");
+        }
         return new ApiException(ErrorCode.UNAVAILABLE, problem + "retry when build " + buildId + " has committed");
     }
 }

@@ -240,8 +240,8 @@ public final class TailSearch {
                                         ? latencies.createHedgePolicy(sent.size())
                                         : HedgePolicy.LARGE_QUERY,
                                 segment -> node.peers()
-                                        .orderForQueries(
-                                                latencies.orderReplicas(plan.listWorkers(segment, node.getName()))))
+                                        .orderForQueries(latencies.orderReplicas(
+                                                plan.listWorkers(segment, node.getName(), node.peers()::isSuspected))))
                         .describeItemsWith(segment ->
                                 "the unindexed rows " + segment.findFirstId() + " to " + segment.findLastId())
                         .checkProgressWith(
