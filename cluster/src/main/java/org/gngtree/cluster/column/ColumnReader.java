@@ -99,7 +99,7 @@ final class ColumnReader {
                             replyRows[position] = index;
                         }
                     });
-            Corrections[] corrections = loadCorrections(sortedIds);
+            Corrections[] corrections = loadCorrections(sortedIds, deadline);
             List<AttributeColumn> values = new ArrayList<>();
             for (ColumnSelector column : columns) {
                 ColumnBuilder builder = new ColumnBuilder(column.type());
@@ -136,13 +136,19 @@ final class ColumnReader {
     }
 
     /** Returns the corrections of the chunk of each of {@code sortedIds}. */
-    private Corrections[] loadCorrections(long[] sortedIds) {
+    private Corrections[] loadCorrections(long[] sortedIds, Deadline deadline) {
         Corrections[] corrections = new Corrections[sortedIds.length];
         Arrays.fill(corrections, Corrections.NONE);
-        for (ChunkLocator.IdRange range : sources.chunkFinder.apply(sortedIds)) {
-            Arrays.fill(corrections, range.start(), range.end(), sources.correctionLoader.apply(range.chunk()));
-        }
-        return corrections;
+        List<ChunkLocator.IdRange> ranges = sources.chunkFinder.apply(sortedIds).stream()
+                .filter(range -> !range.chunk().corrections().isEmpty())
+                .toList();
+        return ranges.isEmpty()
+                ? corrections
+                : deadline.runWithDeadline(() -> {
+                    ranges.forEach(range -> Arrays.fill(
+                            corrections, range.start(), range.end(), sources.correctionLoader.apply(range.chunk())));
+                    return corrections;
+                });
     }
 
     private List<ColumnFileStore.FileRows> groupByFile(long[] sortedIds) {

@@ -1,12 +1,15 @@
 package org.gngtree.cluster.storage;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -14,15 +17,18 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.PiecePipeline;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.rpc.TrafficMeter;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.io.Checksums;
+import org.jspecify.annotations.Nullable;
 
 /** Copies blobs between nodes. The receiver pulls pieces, which bounds its memory, and verifies the whole file. */
 public final class BlobTransfer {
@@ -30,6 +36,10 @@ public final class BlobTransfer {
             RpcMethod.defineBulk("blob.read", RpcMethod.Purpose.REPLICATION, ReadRequest.class);
     private static final RpcMethod<FetchRequest, Boolean> FETCH = RpcMethod.define(
             "blob.fetch", RpcMethod.Purpose.REPLICATION, RpcMethod.LONG_TIMEOUT, FetchRequest.class, Boolean.class);
+
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
+    private static final HedgePolicy LOAD_POLICY = new HedgePolicy(HEDGE_DELAY, 1, HEDGE_DELAY);
+    private static final String NO_REPLICA_REASON = "it has no other replica";
 
     private final NodeContext node;
     private final BlobStore store;
@@ -89,34 +99,62 @@ public final class BlobTransfer {
 
     /** Returns the verified contents of a small blob, from the local file or else from one of its replicas. */
     public byte[] loadBytes(Blob blob) {
-        if (store.hasBlob(blob)) {
-            try {
-                return readVerifiedBytes(blob, node.getName());
-            } catch (ApiException error) {
-                // Unlike a direct check, a call fails if the disk hangs.
-                requestCheck(node.getName(), blob);
-            }
-        }
-        return loadRemoteBytes(blob);
+        return loadFromSources(
+                blob,
+                Stream.concat(
+                                Stream.of(node.getName()).filter(_ -> store.hasBlob(blob)),
+                                listRemoteSources(blob).stream())
+                        .toList());
     }
 
     /** Like {@link #loadBytes}, without reading the local file. */
     byte[] loadRemoteBytes(Blob blob) {
-        return trySources(blob, source -> readVerifiedBytes(blob, source));
+        return loadFromSources(blob, listRemoteSources(blob));
+    }
+
+    private List<String> listRemoteSources(Blob blob) {
+        return node.peers().orderByHealth(blob.replicas()).stream()
+                .filter(source -> !source.equals(node.getName()))
+                .toList();
+    }
+
+    /** Also asks the next of {@code sources} if one delivers no piece for the delay of {@link #LOAD_POLICY}. The first complete copy ends the other reads. */
+    private byte[] loadFromSources(Blob blob, List<String> sources) {
+        if (sources.isEmpty()) {
+            throw createFetchError(blob, NO_REPLICA_REASON);
+        }
+        Map<String, Long> deliveryNanoTimes = new ConcurrentHashMap<>();
+        CompletableFuture<ByteBuffer> abandonment = new CompletableFuture<>();
+        try {
+            return new Scatter<Blob, byte[]>(
+                            node.scheduler(),
+                            LOAD_POLICY,
+                            _ -> sources,
+                            (source, _) -> readVerifiedBytes(blob, source, abandonment, deliveryNanoTimes))
+                    .trackDeliveriesWith(deliveryNanoTimes::get)
+                    .collectReplies(List.of(blob))
+                    .getFirst();
+        } catch (ApiException error) {
+            throw createFetchError(blob, error.getMessage());
+        } finally {
+            abandonment.completeExceptionally(createFetchError(blob, "the read was abandoned"));
+        }
+    }
+
+    private ApiException createFetchError(Blob blob, @Nullable String reason) {
+        return new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " cannot fetch " + blob.name() + ": " + reason);
     }
 
     <T> T trySources(Blob blob, Function<String, T> transfer) {
-        String reason = "it has no other replica";
-        for (String source : node.peers().orderByHealth(blob.replicas())) {
-            if (!source.equals(node.getName())) {
-                try {
-                    return transfer.apply(source);
-                } catch (RuntimeException error) {
-                    reason = Tasks.toApiException(error).getMessage();
-                }
+        String reason = NO_REPLICA_REASON;
+        for (String source : listRemoteSources(blob)) {
+            try {
+                return transfer.apply(source);
+            } catch (RuntimeException error) {
+                reason = Tasks.toApiException(error).getMessage();
             }
         }
-        throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " cannot fetch " + blob.name() + ": " + reason);
+        throw createFetchError(blob, reason);
     }
 
     private boolean copyToStore(Blob blob, String source) {
@@ -140,12 +178,25 @@ public final class BlobTransfer {
         }
     }
 
-    private byte[] readVerifiedBytes(Blob blob, String source) {
-        return assembleBytes(
-                        blob,
-                        node.settings().transferBytes(),
-                        (position, length) -> readPiece(source, blob, position, length))
-                .orElseThrow(() -> reportCorruptSource(blob, source));
+    private byte[] readVerifiedBytes(
+            Blob blob, String source, CompletableFuture<ByteBuffer> abandonment, Map<String, Long> deliveryNanoTimes) {
+        Optional<byte[]> contents;
+        try {
+            contents = assembleBytes(blob, node.settings().transferBytes(), (position, length) -> {
+                CompletableFuture<ByteBuffer> piece =
+                        node.tasks().forkTask(() -> readPiece(source, blob, position, length));
+                Tasks.joinUnwrapped(CompletableFuture.anyOf(abandonment, piece));
+                deliveryNanoTimes.put(source, node.scheduler().getNanoTime());
+                return piece.join();
+            });
+        } catch (ApiException error) {
+            if (source.equals(node.getName()) && !abandonment.isDone()) {
+                // Unlike a direct check, a call fails if the disk hangs.
+                requestCheck(source, blob);
+            }
+            throw error;
+        }
+        return contents.orElseThrow(() -> reportCorruptSource(blob, source));
     }
 
     /** Returns unverified bytes of the file on {@code source}. */
