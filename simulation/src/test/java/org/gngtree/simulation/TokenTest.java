@@ -25,6 +25,7 @@ import org.gngtree.cluster.node.TokenAuthority;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -227,6 +228,33 @@ class TokenTest {
             client.sleep(Duration.ofSeconds(60));
             assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
             assertThat(callWorker(ClusterApi::listTokens).getFirst().state()).isEqualTo(TokenStatus.State.EXPIRED);
+        });
+    }
+
+    /** The leader's pause ensures that a heartbeat is in flight, whose reply reaches the worker during its own pause. */
+    @Test
+    void resumedWorkerDoesNotCallANewTokenUnknown() {
+        scripted.runUnchecked(() -> {
+            SimulatedProcess leader = cluster.getNode(
+                            cluster.getLogGroup().findLeader().getName())
+                    .getMachine()
+                    .getProcess();
+            SimulatedProcess worker = cluster.getNode("worker-0").getMachine().getProcess();
+            for (int trial = 0; trial < 5; trial++) {
+                client.sleep(Duration.ofSeconds(10));
+                leader.pauseProcess();
+                client.sleep(Duration.ofMillis(1100));
+                worker.pauseProcess();
+                leader.resumeProcess();
+                client.sleep(Duration.ofMillis(200));
+                String secret = createToken("token-" + trial, "key-" + trial);
+                worker.resumeProcess();
+
+                for (int step = 0; step < 200; step++) {
+                    assertThat(verifySecret("worker-0", secret)).isIn("accepted", "UNAVAILABLE");
+                    client.sleep(Duration.ofNanos(100_000));
+                }
+            }
         });
     }
 

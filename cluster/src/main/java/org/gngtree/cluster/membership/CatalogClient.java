@@ -59,6 +59,7 @@ public final class CatalogClient {
     private volatile boolean hasFollowedConfirmedLeader;
     private volatile @Nullable String unconfirmedReason;
     private volatile @Nullable Long lastSyncNanoTime;
+    private volatile @Nullable Long lastSyncRequestNanoTime;
     private volatile Set<String> timedOutNodes = Set.of();
     private volatile Set<String> lowSpaceNodes = Set.of();
     private volatile Map<String, Long> silenceNanos = Map.of();
@@ -129,7 +130,15 @@ public final class CatalogClient {
 
     /** Returns whether the reply to the next heartbeat is at most {@code maxDelay} late. */
     public boolean hasLeaderContact(Duration maxDelay) {
-        Long syncNanoTime = lastSyncNanoTime;
+        return isRecent(lastSyncNanoTime, maxDelay);
+    }
+
+    /** Like {@link #hasLeaderContact}, but counts from the request, because a pause or the network can delay a reply for any time. */
+    public boolean hasRecentCatalog(Duration maxDelay) {
+        return isRecent(lastSyncRequestNanoTime, maxDelay);
+    }
+
+    private boolean isRecent(@Nullable Long syncNanoTime, Duration maxDelay) {
         return isSynchronized()
                 && syncNanoTime != null
                 && !tasks.hasElapsed(syncNanoTime, getHeartbeatInterval().plus(maxDelay));
@@ -375,6 +384,7 @@ public final class CatalogClient {
                 heartbeat,
                 speeds.takeReport(nodeName),
                 relayName);
+        long requestNanoTime = scheduler.getNanoTime();
         LeaderMethods.SyncReply reply = requestUpdate(request);
         if (reply.referral() != null) {
             relay.followReferral(reply.referral());
@@ -386,6 +396,7 @@ public final class CatalogClient {
         silenceNanos = Objects.requireNonNullElse(reply.silenceNanos(), silenceNanos);
         replica.applyUpdate(reply.epoch(), reply.update(), requested, reply.unconfirmedReason() == null);
         lastSyncNanoTime = scheduler.getNanoTime();
+        lastSyncRequestNanoTime = requestNanoTime;
         if (linearizable) {
             isSynchronized = true;
         }

@@ -86,10 +86,10 @@ final class NodeTokenApi implements TokenApi, TokenAuthority {
     @Override
     public TokenStatus verifySecret(String secret) {
         boolean hasLease = lease.isValid();
-        boolean hasLeaderContact = node.catalogClient().hasLeaderContact(MAX_LEADER_DELAY);
+        boolean hasRecentCatalog = node.catalogClient().hasRecentCatalog(MAX_LEADER_DELAY);
         Catalog catalog = node.getCatalog();
         Token token = getHashIndex(catalog).tokensByHash.get(ContentDigest.digestText(secret));
-        if (token == null && hasLeaderContact) {
+        if (token == null && hasRecentCatalog) {
             throw new ApiException(ErrorCode.UNAUTHENTICATED, "the bearer token is not a token of this cluster");
         }
         TokenStatus status = token == null ? null : describeToken(catalog, token);

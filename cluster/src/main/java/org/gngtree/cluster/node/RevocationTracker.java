@@ -36,7 +36,7 @@ public final class RevocationTracker {
 
     /** Returns whether a leader has just updated this node, which therefore knows of all readmissions and is not removed itself. */
     public boolean isCurrent() {
-        return node.catalogClient().hasLeaderContact(MAX_LEADER_DELAY);
+        return node.catalogClient().hasRecentCatalog(MAX_LEADER_DELAY);
     }
 
     void start() {
