@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -136,7 +137,8 @@ public final class CatalogEditor {
     Dataset createDataset(String name, int dimension) {
         Dataset.Tombstone tombstone = tombstones.getOrDefault(name, Dataset.Tombstone.NONE);
         if (tombstone.lastFileId() < base.computeNumberFloor()) {
-            tombstone = new Dataset.Tombstone(tombstone.lastVersionNumber(), base.computeNumberFloor());
+            tombstone = new Dataset.Tombstone(
+                    tombstone.lastVersionNumber(), base.computeNumberFloor(), tombstone.pendingEdits());
             tombstones = tombstones.plus(name, tombstone);
         }
         return Dataset.createEmpty(name, dimension, tombstone);
@@ -334,12 +336,27 @@ public final class CatalogEditor {
         return Objects.requireNonNullElseGet(datasets.get(name), () -> base.requireDataset(name));
     }
 
+    /** Changes the {@link Dataset.Tombstone#pendingEdits} of {@code name}, and returns whether there were any. */
+    boolean updateTombstoneEdits(String name, UnaryOperator<DatasetEdits> update) {
+        Dataset.Tombstone tombstone = tombstones.getOrDefault(name, Dataset.Tombstone.NONE);
+        if (tombstone.pendingEdits() == null) {
+            return false;
+        }
+        tombstones = tombstones.plus(name, tombstone.withEdits(update.apply(tombstone.pendingEdits())));
+        return true;
+    }
+
     void removeDataset(Dataset dataset) {
         datasets = datasets.minus(dataset.name());
+        Dataset.Tombstone tombstone = new Dataset.Tombstone(
+                dataset.lastVersionNumber(),
+                dataset.input().lastFileId(),
+                tombstones.getOrDefault(dataset.name(), Dataset.Tombstone.NONE).pendingEdits());
         tombstones = tombstones.plus(
                 dataset.name(),
-                new Dataset.Tombstone(
-                        dataset.lastVersionNumber(), dataset.input().lastFileId()));
+                base.resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                        ? tombstone.appendEdits(dataset.input().edits(), getNextId())
+                        : tombstone);
         dataset.input().files().forEach(this::removeFileBlobs);
         dataset.input().supersededFiles().forEach(superseded -> removeFileBlobs(superseded.file()));
         dataset.versions().forEach(this::removeVersionBlobs);

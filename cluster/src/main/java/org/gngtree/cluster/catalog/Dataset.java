@@ -1,11 +1,13 @@
 package org.gngtree.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
@@ -168,8 +170,38 @@ public record Dataset(
     /**
      * The numbers from which a recreated dataset continues. A cut-off node may still serve an old version,
      * which min_version must be able to exclude, and a delayed removal of an old file must not match a new one.
+     *
+     * @param pendingEdits the edits of the deleted datasets that are not yet acknowledged or erased. They are released, and have no file.
+     *     Null if there are none, and at feature level 1
      */
-    public record Tombstone(long lastVersionNumber, long lastFileId) {
-        static final Tombstone NONE = new Tombstone(0, 0);
+    public record Tombstone(
+            long lastVersionNumber,
+            long lastFileId,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            DatasetEdits pendingEdits) {
+        static final Tombstone NONE = new Tombstone(0, 0, null);
+
+        DatasetEdits resolveEdits() {
+            return Objects.requireNonNullElse(pendingEdits, DatasetEdits.NONE);
+        }
+
+        /** Adds the edits of a dataset that is deleted before the id {@code releaseId} is allocated. */
+        Tombstone appendEdits(DatasetEdits deleted, long releaseId) {
+            Stream<Edit> released = deleted.edits().stream()
+                    .map(edit -> edit.releaseId() == null ? edit.withErasure(releaseId, false) : edit);
+            return withEdits(resolveEdits()
+                    .withEdits(Stream.concat(resolveEdits().edits().stream(), released)
+                            .toList())
+                    .withAcknowledgement(deleted.acknowledgedRevision()));
+        }
+
+        /** Keeps those of {@code edits} that are not yet acknowledged or erased. */
+        Tombstone withEdits(DatasetEdits edits) {
+            List<Edit> pending = edits.edits().stream()
+                    .filter(edit -> !edit.erased() || edit.revision() > edits.acknowledgedRevision())
+                    .toList();
+            return new Tombstone(lastVersionNumber, lastFileId, pending.isEmpty() ? null : edits.withEdits(pending));
+        }
     }
 }

@@ -208,6 +208,7 @@ public final class EditCommands {
         @Override
         public long applyTo(CatalogEditor editor) {
             revisions.forEach((name, revision) -> {
+                editor.updateTombstoneEdits(name, edits -> edits.withAcknowledgement(revision));
                 Dataset dataset = editor.getBase().datasets().get(name);
                 if (dataset != null) {
                     editor.putDataset(dataset.withInput(

@@ -246,10 +246,15 @@ public final class ErasureCommands {
     public record ConfirmErasure(String dataset, SortedSet<Long> revisions) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
-            updateEdits(
-                    editor,
-                    editor.getBase().requireDataset(dataset),
-                    edit -> revisions.contains(edit.revision()) ? edit.withErasure(edit.releaseId(), true) : edit);
+            UnaryOperator<Edit> confirmation =
+                    edit -> revisions.contains(edit.revision()) ? edit.withErasure(edit.releaseId(), true) : edit;
+            boolean hasTombstoneEdits = editor.updateTombstoneEdits(
+                    dataset,
+                    edits -> edits.withEdits(
+                            edits.edits().stream().map(confirmation).toList()));
+            if (!hasTombstoneEdits || editor.getBase().datasets().containsKey(dataset)) {
+                updateEdits(editor, editor.getBase().requireDataset(dataset), confirmation);
+            }
             return 0;
         }
     }

@@ -2,7 +2,6 @@ package org.gngtree.cluster.deletion;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -13,9 +12,9 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Dataset;
-import org.gngtree.cluster.catalog.DatasetEdits;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.catalog.EditHistory;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.edit.EditCache;
@@ -53,9 +52,7 @@ public final class EditCommitter {
 
     /** Returns the rows that the edit of {@code revision} has corrected, or else deleted. */
     long countRows(Catalog catalog, String dataset, long revision, boolean isCorrection) {
-        Edit edit = Optional.ofNullable(catalog.datasets().get(dataset))
-                .flatMap(found -> found.input().edits().findEdit(revision))
-                .orElse(null);
+        Edit edit = EditHistory.fromCatalog(catalog, dataset).findEdit(revision).orElse(null);
         if (edit == null || edit.firstRevision() == null) {
             return edit != null && (edit.corrected() != null) == isCorrection ? edit.rowCount() : 0;
         }
@@ -69,7 +66,8 @@ public final class EditCommitter {
 
     /** Any past revision has a status, because an edit that matches no row leaves no record. */
     static Deletion.State findState(Catalog catalog, String dataset, long revision) {
-        DatasetEdits recorded = catalog.requireDataset(dataset).input().edits();
+        EditHistory recorded =
+                EditHistory.fromCatalog(catalog, catalog.requireDataset(dataset).name());
         if (revision < 1 || revision > catalog.getDatasetRevision(dataset)) {
             throw new ApiException(
                     ErrorCode.NOT_FOUND,

@@ -18,6 +18,7 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.cluster.catalog.EditHistory;
 import org.gngtree.cluster.catalog.ErasureCommands;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputReaders;
@@ -56,15 +57,15 @@ public final class ErasureMonitor {
     /** Releases the edits that no chunk has, and confirms those that no node has. Runs on the leader. */
     void advanceErasures(Leadership leadership) {
         for (Dataset dataset : leadership.getCatalog().datasets().values()) {
-            if (!listPendingEdits(dataset).isEmpty()
+            if (dataset.input().edits().edits().stream().anyMatch(edit -> !edit.erased())
                     && !ErasureCommands.ReleaseEdits.listReleasableRevisions(dataset)
                             .isEmpty()) {
                 leadership.commitCommand(new ErasureCommands.ReleaseEdits(dataset.name()));
             }
         }
         Catalog catalog = leadership.getCatalog();
-        if (catalog.datasets().values().stream()
-                        .allMatch(dataset -> listReleasedEdits(dataset).isEmpty())
+        List<EditHistory> histories = EditHistory.listHistories(catalog);
+        if (histories.stream().allMatch(history -> listReleasedEdits(history).isEmpty())
                 || catalog.members().keySet().stream().anyMatch(leadership::hasHeartbeatTimedOut)) {
             return;
         }
@@ -75,14 +76,14 @@ public final class ErasureMonitor {
         Set<Long> ownerIds = replies.values().stream()
                 .flatMap(owners -> Stream.concat(owners.garbage.stream(), owners.orphaned.stream()))
                 .collect(Collectors.toSet());
-        for (Dataset dataset : catalog.datasets().values()) {
-            SortedSet<Long> revisions = listReleasedEdits(dataset).stream()
+        for (EditHistory history : histories) {
+            SortedSet<Long> revisions = listReleasedEdits(history).stream()
                     .filter(edit ->
-                            ownerIds.stream().noneMatch(ownerId -> mayHoldRows(catalog, dataset, edit, ownerId)))
+                            ownerIds.stream().noneMatch(ownerId -> mayHoldRows(catalog, history.name(), edit, ownerId)))
                     .map(Edit::revision)
                     .collect(Collectors.toCollection(TreeSet::new));
             if (!revisions.isEmpty()) {
-                leadership.commitCommand(new ErasureCommands.ConfirmErasure(dataset.name(), revisions));
+                leadership.commitCommand(new ErasureCommands.ConfirmErasure(history.name(), revisions));
             }
         }
     }
@@ -91,7 +92,7 @@ public final class ErasureMonitor {
         Catalog catalog = node.catalogClient().readLatest();
         Dataset dataset = catalog.requireDataset(name);
         new LostEdits(catalog).checkReadable(catalog, name);
-        List<Edit> pendingEdits = listPendingEdits(dataset);
+        List<Edit> pendingEdits = EditHistory.fromCatalog(catalog, name).listUnerasedEdits();
         InputReaders readers = new InputReaders(catalog, dataset);
         List<Build> blockingBuilds = readers.listBlockingBuilds();
         long compactingRowCount = readers.listErasableChunks().stream()
@@ -99,7 +100,7 @@ public final class ErasureMonitor {
                 .sum();
         SortedMap<String, UnlistedOwners> replies = pendingEdits.isEmpty() ? new TreeMap<>() : surveyNodes(catalog);
         Predicate<Long> isBlocking =
-                ownerId -> pendingEdits.stream().anyMatch(edit -> mayHoldRows(catalog, dataset, edit, ownerId));
+                ownerId -> pendingEdits.stream().anyMatch(edit -> mayHoldRows(catalog, name, edit, ownerId));
         return new ErasureStatus(
                 name,
                 catalog.getDatasetRevision(name),
@@ -135,29 +136,23 @@ public final class ErasureMonitor {
                         : List.copyOf(dataset.input().edits().exports().keySet()));
     }
 
-    private static List<Edit> listPendingEdits(Dataset dataset) {
-        return dataset.input().edits().edits().stream()
-                .filter(edit -> !edit.erased())
-                .toList();
-    }
-
-    private static List<Edit> listReleasedEdits(Dataset dataset) {
-        return listPendingEdits(dataset).stream()
+    private static List<Edit> listReleasedEdits(EditHistory history) {
+        return history.listUnerasedEdits().stream()
                 .filter(edit -> edit.releaseId() != null)
                 .toList();
     }
 
     /** Returns whether a file of the import or build {@code ownerId} can derive from a row of {@code edit}. That of an unknown owner can. */
-    private static boolean mayHoldRows(Catalog catalog, Dataset dataset, Edit edit, long ownerId) {
+    private static boolean mayHoldRows(Catalog catalog, String dataset, Edit edit, long ownerId) {
         Build build = catalog.builds().get(ownerId);
         Import ownerImport = catalog.imports().get(ownerId);
         if (ownerId >= Objects.requireNonNullElse(edit.releaseId(), Long.MAX_VALUE)) {
             return false;
         }
         return build != null
-                ? build.specification().dataset().equals(dataset.name())
+                ? build.specification().dataset().equals(dataset)
                         && build.specification().resolveRevision() < edit.revision()
-                : ownerImport == null || ownerImport.dataset().equals(dataset.name());
+                : ownerImport == null || ownerImport.dataset().equals(dataset);
     }
 
     private SortedMap<String, UnlistedOwners> surveyNodes(Catalog catalog) {

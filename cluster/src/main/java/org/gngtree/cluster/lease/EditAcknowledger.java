@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
-import org.gngtree.cluster.catalog.DatasetEdits;
 import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.catalog.EditHistory;
 import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Token;
@@ -86,7 +86,7 @@ public final class EditAcknowledger {
             Dataset dataset = catalog.datasets().get(request.dataset);
             if (dataset != null
                     && catalog.getDatasetRevision(request.dataset) >= request.revision
-                    && !dataset.input().edits().hasPendingEdit(request.revision)) {
+                    && !EditHistory.fromCatalog(catalog, request.dataset).hasPendingEdit(request.revision)) {
                 return true;
             }
             if (node.tasks().hasElapsed(startNanoTime, REPLY_DELAY)) {
@@ -153,12 +153,11 @@ public final class EditAcknowledger {
 
     private static SortedMap<String, Long> findPendingRevisions(Catalog catalog) {
         SortedMap<String, Long> revisions = new TreeMap<>();
-        catalog.datasets().forEach((name, dataset) -> {
-            DatasetEdits edits = dataset.input().edits();
-            if (edits.findLastRevision() > edits.acknowledgedRevision()) {
-                revisions.put(name, edits.findLastRevision());
+        for (EditHistory history : EditHistory.listHistories(catalog)) {
+            if (history.hasPendingEdit(Long.MAX_VALUE)) {
+                revisions.put(history.name(), history.findLastRevision());
             }
-        });
+        }
         return revisions;
     }
 

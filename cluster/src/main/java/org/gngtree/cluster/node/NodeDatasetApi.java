@@ -3,6 +3,7 @@ package org.gngtree.cluster.node;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetApi;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
@@ -15,6 +16,7 @@ import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.DatasetCommands;
 import org.gngtree.cluster.catalog.DatasetInput;
+import org.gngtree.cluster.catalog.EditHistory;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
@@ -69,6 +71,15 @@ final class NodeDatasetApi implements DatasetApi {
 
     @Override
     public void deleteDataset(String dataset, @Nullable String idempotencyKey) {
+        Catalog catalog = node.catalogClient().readLatest();
+        // Below level 2, the tombstone cannot keep the edit pending.
+        if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
+                && EditHistory.fromCatalog(catalog, dataset).hasPendingEdit(Long.MAX_VALUE)) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "a deletion or correction of rows of dataset '" + dataset
+                            + "' is pending; retry when it is complete");
+        }
         writes.submitRequest(idempotencyKey, key -> new DatasetCommands.DeleteDataset(key, dataset), "delete", dataset);
         versionLoader.activateRevision(node.getCatalog().revision());
     }

@@ -1,0 +1,121 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.time.Duration;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The deletion of a dataset and the reuse of its name neither complete nor erase its edits. */
+class DeletedDatasetEditsTest {
+    private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
+    private final DeletionScenario scenario =
+            new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
+                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
+                node.start();
+                return node.getApi();
+            }));
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void rowsStayPendingUntilAStoppedWorkerHasDeletedThem(int recreationCount) {
+        scenario.runWithVersion(() -> {
+            long rowCount = scenario.deletePersons("p1").deletedRowCount();
+            SimulatedNode worker = scenario.cluster.getNode("worker-0");
+            worker.getMachine().killProcess();
+            for (int index = 0; index < recreationCount; index++) {
+                recreateDataset();
+            }
+            scenario.client.sleep(Duration.ofMinutes(3));
+
+            assertThat(scenario.getErasureStatus().pendingRowCount()).isEqualTo(rowCount);
+            assertThat(scenario.getErasureStatus().unreachableNodes()).containsExactly("worker-0");
+            scenario.cluster.startNode(worker);
+            scenario.awaitErasure();
+        });
+    }
+
+    @Test
+    void editStaysPendingUntilAnIsolatedWorkerHasLostItsLease() {
+        scenario.runWithVersion(() -> {
+            Deletion deletion = submitPendingDeletion();
+            recreateDataset();
+
+            Deletion polled =
+                    scenario.client.callWithRetries("poll", api -> api.getDeletion(DATASET, deletion.revision()));
+            assertThat(polled).isEqualTo(deletion);
+            scenario.awaitDeletion(deletion);
+            assertThatThrownBy(() -> scenario.client.callNode(
+                            scenario.cluster.getNode("worker-0"),
+                            api -> api.runQuery(DATASET, DeletionScenario.ALL_ROWS)))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void tombstoneDropsTheEditsOfADatasetThatIsNotRecreated() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p1");
+            deleteDataset();
+
+            scenario.scripted.convergence.waitUntilResolved(
+                    "erasure",
+                    () -> scenario.cluster
+                                            .getCommittedCatalog()
+                                            .tombstones()
+                                            .get(DATASET)
+                                            .pendingEdits()
+                                    == null
+                            ? null
+                            : "pending");
+            assertThat(scenario.findDeletedRows()).isEmpty();
+        });
+    }
+
+    @Test
+    void pendingEditPostponesTheDeletionOfItsDatasetAtFeatureLevel1() {
+        featureLevels = new FeatureLevels(1, 1);
+        scenario.runWithVersion(() -> {
+            Deletion deletion = submitPendingDeletion();
+
+            assertThatThrownBy(() -> scenario.client.callNode(scenario.cluster.getNode("worker-1"), api -> {
+                        api.deleteDataset(DATASET, null);
+                        return true;
+                    }))
+                    .hasMessageContaining("is pending");
+            scenario.awaitDeletion(deletion);
+            deleteDataset();
+            assertThat(scenario.cluster
+                            .getCommittedCatalog()
+                            .tombstones()
+                            .get(DATASET)
+                            .pendingEdits())
+                    .isNull();
+        });
+    }
+
+    private Deletion submitPendingDeletion() {
+        scenario.isolateNode("worker-0");
+        Deletion deletion = scenario.submitDeletion("p1");
+        assertThat(deletion.state()).isEqualTo(Deletion.State.PENDING);
+        return deletion;
+    }
+
+    private void deleteDataset() {
+        String key = scenario.createKey();
+        scenario.client.runWithRetries("delete", api -> api.deleteDataset(DATASET, key));
+    }
+
+    private void recreateDataset() {
+        deleteDataset();
+        scenario.importPlainFile("new.csv", 10);
+    }
+}
