@@ -22,6 +22,7 @@ import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.ImportedFile;
+import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.build.publish.CodebookFile;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -213,6 +214,22 @@ class IndexPatchTest {
             destroyIndexesWithTheirCodebooks();
 
             checkVersion();
+        });
+    }
+
+    @Test
+    void verificationListsLostCodebookFiles() {
+        runWithVersion(() -> {
+            buildNight();
+            scripted.convergence.awaitStorage();
+            Blob codebooks = listBlobs(BlobKind.CODEBOOKS).getFirst();
+            destroyFile(codebooks);
+
+            VerifyReport report = scripted.client.callNode(
+                    cluster.getNode("coordinator-0"), api -> api.verifyVersion(scripted.dataset.getName(), null));
+
+            assertThat(report.valid()).isTrue();
+            assertThat(report.damagedReplicas()).isNotEmpty().allMatch(replica -> replica.startsWith(codebooks.name()));
         });
     }
 

@@ -11,7 +11,6 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A compaction replaces the chunks that a running scan has listed. */
 class ScanDuringCompactionTest {
@@ -24,7 +23,6 @@ class ScanDuringCompactionTest {
     }
 
     @Test
-    @ExpectedToFail("K550: a holder refuses the column file of a chunk that a compaction has replaced")
     void filteredScanIsAnswered() {
         checkScan(DeletionScenario.ALL_ROWS.withFilter(Filter.createIn("person", List.of("p2"))));
     }

@@ -143,6 +143,27 @@ class VerifyTest {
         });
     }
 
+    /** No version had the deleted rows, so they are erased at once. Searches of the version still load the file. */
+    @Test
+    void listsADamagedReplicaOfAReleasedEditFile() {
+        DeletionScenario scenario = new DeletionScenario(scripted);
+        scenario.runWithVersion(() -> {
+            scenario.importFile("new.csv", 1, _ -> "new");
+            scenario.deletePersons("new");
+            scenario.awaitErasure();
+            Blob file = scripted.cluster
+                    .getCommittedCatalog()
+                    .requireBlob(scenario.listEdits().getFirst().fileName());
+            SimulatedNode holder = scripted.listHolders(file).getFirst();
+            corruptFile(holder, file.name());
+
+            assertThat(scripted.client
+                            .callNode(holder, api -> api.verifyVersion(DeletionScenario.DATASET, null))
+                            .damagedReplicas())
+                    .containsExactly(file.name() + " on " + holder.getName());
+        });
+    }
+
     private Blob importUnindexedChunk() {
         scripted.importer.uploadFiles(1000, true);
         scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));

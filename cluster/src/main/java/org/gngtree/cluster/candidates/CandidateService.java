@@ -72,7 +72,10 @@ public final class CandidateService implements CandidatesApi {
                     query,
                     deadline,
                     RequestMemory.findCurrent().orElse(ownMemory));
-            voting.search.runAdmitted(query.queries(), () -> countVotes(voting, dataset, request));
+            try (var _ =
+                    node.readerHolds().openReader(voting.search.getSnapshot().catalog(), dataset)) {
+                voting.search.runAdmitted(query.queries(), () -> countVotes(voting, dataset, request));
+            }
             return createList(
                     voting,
                     voting.votes.listCandidates(query.limit(), query.groupBy().isList()));

@@ -155,7 +155,10 @@ public final class ChunkColumnService {
     private <Q, R> R callReplica(String blobName, RpcMethod<Q, R> method, Q request) {
         List<String> replicas = new ArrayList<>(node.peers()
                 .orderByHealth(node.catalogClient()
-                        .lookUp(catalog -> catalog.requireBlob(blobName).replicas())));
+                        .lookUp(catalog -> node.readerHolds()
+                                .findBlob(catalog, blobName)
+                                .orElseGet(() -> catalog.requireBlob(blobName))
+                                .replicas())));
         if (replicas.remove(node.getName())) {
             replicas.addFirst(node.getName());
         }

@@ -50,13 +50,14 @@ public final class DeletionMasks {
     /** Returns the mask of {@code shard}. It can wait for the catalog and for edit files, so it must not run in a unit of work. */
     public Mask loadMask(SnapshotKey snapshot, int shardIndex, ShardIndex shard) {
         return findMask(snapshot, shardIndex).orElseGet(() -> {
-            Catalog catalog = node.catalogClient().requireCatalog(snapshot::requireEdits);
+            Catalog catalog = node.catalogClient()
+                    .requireCatalog(candidate -> node.readerHolds().requireEdits(candidate, snapshot));
             ShardKey key = ShardKey.create(catalog, snapshot, shardIndex);
             return computations.computeShared(new Key(key, snapshot.editRevision()), () -> {
                 Map.Entry<Long, Mask> base = getMasks(key).floorEntry(snapshot.editRevision());
                 Mask mask = advanceMask(
                         base == null ? Map.entry(SnapshotKey.NO_EDIT, Mask.ALL_ROWS) : base,
-                        snapshot.requireEdits(catalog),
+                        node.readerHolds().requireEdits(catalog, snapshot),
                         shard);
                 getMasks(key).put(snapshot.editRevision(), mask);
                 return mask;

@@ -2,7 +2,6 @@ package org.gngtree.cluster.edit;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
@@ -28,14 +27,11 @@ public final class EditCache {
 
     private final NodeContext node;
     private final BlobTransfer transfer;
-    private final ReplacedEditFiles replacedFiles;
     private final Memoizer<String, Contents> contentsByFileName = new Memoizer<>();
 
     public EditCache(NodeContext node, BlobTransfer transfer) {
         this.node = node;
         this.transfer = transfer;
-        replacedFiles = new ReplacedEditFiles(node);
-        node.catalogClient().addListener(replacedFiles::recordChange);
     }
 
     /** Returns the ids that the edit files {@code fileNames} delete. */
@@ -101,7 +97,6 @@ public final class EditCache {
                 .map(Edit::fileName)
                 .collect(Collectors.toSet());
         contentsByFileName.removeKeys(name -> !usedNames.contains(name));
-        replacedFiles.discardExpiredEntries();
     }
 
     private List<Contents> loadFiles(List<String> fileNames) {
@@ -125,8 +120,8 @@ public final class EditCache {
     /** Reads the listed or recently replaced file {@code name} without keeping it. */
     public List<EditSection> fetchSections(String name) {
         Blob blob = node.catalogClient()
-                .lookUp(catalog -> Optional.ofNullable(catalog.blobs().get(name))
-                        .or(() -> replacedFiles.findBlob(name))
+                .lookUp(catalog -> node.readerHolds()
+                        .findBlob(catalog, name)
                         .orElseThrow(() -> new ApiException(
                                 ErrorCode.UNAVAILABLE, "the catalog of " + node.getName() + " lacks file " + name)));
         return new EditFile(name, transfer.loadBytes(blob)).decodeSections();

@@ -29,7 +29,8 @@ public record NodeContext(
         WorkCounters workCounters,
         Rpc rpc,
         CatalogClient catalogClient,
-        Peers peers) {
+        Peers peers,
+        ReaderHolds readerHolds) {
 
     public static NodeContext create(NodeDescriptor self, ClusterSettings settings, NodeRuntime runtime) {
         Scheduler scheduler = runtime.scheduler();
@@ -44,6 +45,7 @@ public record NodeContext(
                 rpc,
                 new HistoryMarker(runtime.disk(), scheduler, runtime.identity()));
         catalogClient.addListener(new CatalogMemory(self.role(), scheduler, memory)::chargeCatalog);
+        Peers peers = new Peers(scheduler, rpc, catalogClient);
         return new NodeContext(
                 self,
                 settings,
@@ -56,7 +58,8 @@ public record NodeContext(
                 new WorkCounters(),
                 rpc,
                 catalogClient,
-                new Peers(scheduler, rpc, catalogClient));
+                peers,
+                new ReaderHolds(scheduler, rpc, catalogClient, peers));
     }
 
     public String getName() {

@@ -15,13 +15,15 @@ import org.gngtree.cluster.runtime.Scheduler;
  */
 public final class RecentCatalogs {
     private final Scheduler scheduler;
+    private final ReaderHolds readerHolds;
     private final Map<BuildKey, Entry> entries = new ConcurrentHashMap<>();
 
-    public RecentCatalogs(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    public RecentCatalogs(NodeContext node) {
+        scheduler = node.scheduler();
+        readerHolds = node.readerHolds();
     }
 
-    /** Keeps {@code catalog}, which retains the version of {@code build}, for at least the query timeout. */
+    /** Keeps {@code catalog}, which retains the version of {@code build}, for at least the query timeout, and while a reader holds it. */
     public void recordCatalog(BuildKey build, Catalog catalog) {
         entries.put(build, new Entry(catalog, scheduler.getNanoTime()));
         removeExpiredEntries();
@@ -40,7 +42,11 @@ public final class RecentCatalogs {
         long nanoTime = scheduler.getNanoTime();
         for (BuildKey key : entries.keySet()) {
             entries.computeIfPresent(
-                    key, (_, entry) -> nanoTime - entry.nanoTime > Deadline.MAX_TIMEOUT.toNanos() ? null : entry);
+                    key,
+                    (_, entry) -> nanoTime - entry.nanoTime > Deadline.MAX_TIMEOUT.toNanos()
+                                    && !readerHolds.holdsVersion(entry.catalog, key.id())
+                            ? null
+                            : entry);
         }
     }
 

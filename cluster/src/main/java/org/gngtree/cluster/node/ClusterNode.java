@@ -261,7 +261,10 @@ public final class ClusterNode {
                 startMaintenance("Refilling cell files", cellRefiller::refillCellFiles);
             }
             startMaintenance("Discarding export plans", exports::discardOldPlans);
-            startMaintenance("Discarding edit files", edits::discardUnusedFiles);
+            startMaintenance("Discarding edit files", () -> {
+                node.readerHolds().discardExpiredEntries();
+                edits.discardUnusedFiles();
+            });
             startMaintenance("Discarding workspaces", buildServices::discardUnusedWorkspaces);
             return true;
         });

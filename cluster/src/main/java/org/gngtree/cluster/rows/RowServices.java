@@ -36,7 +36,7 @@ public final class RowServices {
         rowFiles = new OpenFiles<>(disk, store);
         cellFiles = new OpenFiles<>(disk, store);
         indexFiles = new OpenFiles<>(disk, store);
-        recentCatalogs = new RecentCatalogs(node.scheduler());
+        recentCatalogs = new RecentCatalogs(node);
         // A version may be retired before the next periodic call of recordVersions.
         node.catalogClient().addListener(recentCatalogs::recordVersions);
         inputRows = new InputRows(node, recentCatalogs);

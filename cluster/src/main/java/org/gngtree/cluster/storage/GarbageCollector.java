@@ -17,6 +17,7 @@ import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.RowOrigin;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.ReaderHolds;
 import org.gngtree.cluster.runtime.Backoff;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link OrphanedFiles} stay.
  */
 final class GarbageCollector {
-
-    /** How long a file outlives its last reference. It exceeds the query timeout, so running queries keep their files. */
-    private static final Duration DELETION_DELAY = Duration.ofSeconds(60);
 
     private static final Duration MAX_CHECK_DELAY = Duration.ofMinutes(2);
 
@@ -94,7 +92,7 @@ final class GarbageCollector {
                 }
                 if (!isReferenced) {
                     file.scheduleDeletion(catalog);
-                    file.isHeld = !isDraining && file.isNeededByBackup(catalog);
+                    file.isHeld = !isDraining && (file.isNeededByBackup(catalog) || file.isNeededByReader(catalog));
                 }
                 unreleasedCount += file.isReleased && !file.mayBecomeReplica(catalog) ? 0 : 1;
                 remaining.put(name, file);
@@ -181,10 +179,13 @@ final class GarbageCollector {
         /** Null while the file is referenced. */
         private @Nullable Long dueNanoTime;
 
+        /** The first catalog revision at which this node has seen the file without a reference, or 0 if it has had no readers. */
+        private long unreferencedRevision;
+
         private boolean isReleased;
         private boolean isReleasedWhenDue;
 
-        /** Whether a backup postpones the deletion. */
+        /** Whether a backup or a reader postpones the deletion. */
         private boolean isHeld;
 
         Garbage(Catalog catalog, String name) {
@@ -195,7 +196,8 @@ final class GarbageCollector {
         void scheduleDeletion(Catalog catalog) {
             if (dueNanoTime == null) {
                 boolean hasNoReaders = wasNeverPublished(catalog, name) || conversions.isConverted(catalog, name);
-                dueNanoTime = node.scheduler().getNanoTime() + (hasNoReaders ? 0 : DELETION_DELAY.toNanos());
+                dueNanoTime = node.scheduler().getNanoTime() + (hasNoReaders ? 0 : ReaderHolds.RETENTION.toNanos());
+                unreferencedRevision = hasNoReaders ? 0 : catalog.revision();
                 isReleasedWhenDue = duplicatesNoInput(catalog);
                 isReleased |= isReleasedWhenDue;
             }
@@ -206,7 +208,7 @@ final class GarbageCollector {
             return dueNanoTime == null
                     && !BlobKind.ROWS.matchesName(name)
                     && !catalog.blobs().containsKey(name)
-                    && !node.tasks().hasElapsed(startNanoTime, DELETION_DELAY);
+                    && !node.tasks().hasElapsed(startNanoTime, ReaderHolds.RETENTION);
         }
 
         /** A copy of the directories can also miss a listed file that has moved to a worker whose copy was made first. */
@@ -217,6 +219,10 @@ final class GarbageCollector {
                             || (catalog.blobs().containsKey(name)
                                     && BlobKind.fromName(name).getReplication() == BlobKind.Replication.IRREPLACEABLE
                                     && !node.tasks().hasElapsed(startNanoTime, BackupHolds.DURATION)));
+        }
+
+        boolean isNeededByReader(Catalog catalog) {
+            return node.readerHolds().holdsFile(catalog, name, unreferencedRevision);
         }
 
         private boolean duplicatesNoInput(Catalog catalog) {

@@ -79,6 +79,10 @@ final class ReplicaSurvey {
 
     void removeFindings(Blob blob) {
         usableReplicas.remove(blob.name());
+        removeReplicaFindings(blob);
+    }
+
+    void removeReplicaFindings(Blob blob) {
         for (String worker : blob.replicas()) {
             damagedReplicas.remove(describeReplica(blob.name(), worker));
             pendingReplicas.remove(describeReplica(blob.name(), worker));

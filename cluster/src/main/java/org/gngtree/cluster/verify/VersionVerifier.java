@@ -21,6 +21,7 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.IndexBlobs;
+import org.gngtree.cluster.catalog.ShardLayout;
 import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.Version;
@@ -43,7 +44,7 @@ import org.gngtree.core.shard.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rereads a version. Every reachable replica of its index files, input and labels, and every row and cell file, is compared with its checksums; one intact
+ * Rereads a version. Every reachable replica of its index, codebook and edit files, input and labels, and every row and cell file, is compared with its checksums; one intact
  * replica of each index file is checked against its rows and the tree's invariants; and the rows and attributes of the shards are compared with the corrected input.
  */
 public final class VersionVerifier {
@@ -87,11 +88,15 @@ public final class VersionVerifier {
 
     /** Verifies version {@code number} of {@code datasetName}, or its latest version and the input that this lacks. */
     public VerifyReport verifyVersion(String datasetName, @Nullable Long number) {
-        return CancellableOperations.runOperation(node, CANCEL, operation -> runChecks(operation, datasetName, number));
+        return CancellableOperations.runOperation(node, CANCEL, operation -> {
+            Catalog catalog = node.catalogClient().readLatest();
+            try (var _ = node.readerHolds().openReader(catalog, datasetName)) {
+                return runChecks(operation, catalog, datasetName, number);
+            }
+        });
     }
 
-    private VerifyReport runChecks(Operation operation, String datasetName, @Nullable Long number) {
-        Catalog catalog = node.catalogClient().readLatest();
+    private VerifyReport runChecks(Operation operation, Catalog catalog, String datasetName, @Nullable Long number) {
         Dataset dataset = catalog.requireDataset(datasetName);
         Snapshot snapshot = Snapshot.fromCatalog(catalog, datasetName, number);
         Version version = snapshot.version();
@@ -103,13 +108,17 @@ public final class VersionVerifier {
                 .mapToObj(index ->
                         IndexBlobs.requireIndexBlob(catalog, key, index).name())
                 .toList();
+        // A search loads every edit after its version, even one whose rows are erased.
+        long buildRevision =
+                catalog.requireBuild(version.buildId()).specification().resolveRevision();
         List<Blob> blobs = Stream.of(
                         List.of(manifestBlob.name()),
                         indexNames,
                         dataset.input().edits().edits().stream()
-                                .filter(edit -> edit.releaseId() == null)
+                                .filter(edit -> edit.releaseId() == null || edit.revision() > buildRevision)
                                 .map(Edit::fileName)
                                 .toList(),
+                        listCodebookNames(catalog, version),
                         input.stream()
                                 .flatMap(chunk -> chunk.listBlobNames().stream())
                                 .toList())
@@ -127,6 +136,7 @@ public final class VersionVerifier {
                                 new FileRequest(operation.getId(), manifestBlob, workerBlobs))
                         .thenApply(FileStates::states));
         survey.checkReplicas(blobs);
+        checkReplacedInput(blobs, survey, () -> checkRetained(datasetName, version, number));
         Map<String, List<String>> usableReplicas = survey.usableReplicas;
         List<String> problems = new ArrayList<>(describeLostFiles(usableReplicas));
         if (problems.isEmpty()) {
@@ -166,15 +176,7 @@ public final class VersionVerifier {
         }
         // Files of a version that was retired in the meantime are legitimately gone.
         if (!problems.isEmpty()) {
-            Dataset current = node.catalogClient().readLatest().requireDataset(datasetName);
-            if (number == null
-                    && current.versions().stream().noneMatch(retained -> retained.number() == version.number())) {
-                throw new ApiException(
-                        ErrorCode.UNAVAILABLE,
-                        "version " + version.number()
-                                + " was retired during its verification; repeat the request to verify the latest version");
-            }
-            current.requireVersion(version.number());
+            checkRetained(datasetName, version, number);
         }
         return new VerifyReport(
                 problems.isEmpty(),
@@ -188,6 +190,42 @@ public final class VersionVerifier {
                 List.copyOf(survey.pendingReplicas),
                 List.copyOf(survey.damagedCacheFiles),
                 List.copyOf(survey.uncheckedWorkers));
+    }
+
+    private static List<String> listCodebookNames(Catalog catalog, Version version) {
+        ShardLayout layout = catalog.shardLayouts().get(version.buildId());
+        return layout == null || layout.inheritance() == null
+                ? List.of()
+                : List.copyOf(layout.inheritance().fileNames().values());
+    }
+
+    private void checkRetained(String datasetName, Version version, @Nullable Long requestedNumber) {
+        Dataset current = node.catalogClient().readLatest().requireDataset(datasetName);
+        if (requestedNumber == null
+                && current.versions().stream().noneMatch(retained -> retained.number() == version.number())) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "version " + version.number()
+                            + " was retired during its verification; repeat the request to verify the latest version");
+        }
+        current.requireVersion(version.number());
+    }
+
+    /** A draining worker, or one of an earlier release, deletes a replaced file despite the hold. That is no damage. */
+    private void checkReplacedInput(List<Blob> blobs, ReplicaSurvey survey, Runnable checkRetained) {
+        Catalog latest = node.getCatalog();
+        for (Blob blob : blobs) {
+            if (BlobKind.fromName(blob.name()).getReplication() == BlobKind.Replication.IRREPLACEABLE
+                    && !latest.blobs().containsKey(blob.name())) {
+                if (List.of().equals(survey.usableReplicas.get(blob.name()))) {
+                    checkRetained.run();
+                    throw new ApiException(
+                            ErrorCode.UNAVAILABLE,
+                            "file " + blob.name() + " was replaced during the verification; repeat the request");
+                }
+                survey.removeReplicaFindings(blob);
+            }
+        }
     }
 
     /** Extends {@code survey} to the input of a future build, and returns the problems of the added files. */
@@ -243,6 +281,8 @@ public final class VersionVerifier {
         List<String> lostNames = usableReplicas.entrySet().stream()
                 .filter(entry -> entry.getValue().isEmpty())
                 .map(Map.Entry::getKey)
+                // No answer needs a codebook file, and the leader recreates it from the index files.
+                .filter(name -> !BlobKind.CODEBOOKS.matchesName(name))
                 .toList();
         List<String> chunkNames =
                 lostNames.stream().filter(BlobKind.CHUNK::matchesName).toList();

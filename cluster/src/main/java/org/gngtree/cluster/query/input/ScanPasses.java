@@ -71,7 +71,9 @@ final class ScanPasses {
     }
 
     List<Hits> scanInput() {
-        try (Deadline deadline = new Deadline(node.scheduler(), MAX_DURATION, ErrorCode.UNAVAILABLE)) {
+        try (Deadline deadline = new Deadline(node.scheduler(), MAX_DURATION, ErrorCode.UNAVAILABLE);
+                var _ = node.readerHolds()
+                        .openReader(snapshot.catalog(), snapshot.dataset().name())) {
             scanChunks(snapshot.selectChunks().listChunks(), deadline);
         }
         return IntStream.range(0, queries.size()).mapToObj(this::mergeHits).toList();

@@ -47,7 +47,7 @@ final class SearchRoutes {
         this.node = node;
         workerLatencies = new WorkerLatencies(node.scheduler(), WORKER_HEDGE).assumeLatency(INITIAL_LATENCY);
         relayLatencies = new WorkerLatencies(node.scheduler(), RELAY_HEDGE).assumeLatency(INITIAL_LATENCY);
-        recentCatalogs = new RecentCatalogs(node.scheduler());
+        recentCatalogs = new RecentCatalogs(node);
     }
 
     InputRows getInputRows() {
