@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.OpenImport;
 import org.gngtree.client.GngTreeClient;
@@ -85,6 +86,30 @@ class ConcurrentImportIT extends ImportFixture {
                 .hasMessageContaining("aborted");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importThatSkipsAHeldFileIsRefusedAfterTheDatasetIsDeleted(boolean recreatesDataset) throws IOException {
+        Path held = writeFile("1.csv", formatRows(0, 100));
+        Path added = writeFile("2.csv", formatRows(100, 150));
+        Path other = writeFile("3.csv", formatRows(150, 160));
+        runImport(held).assertSuccess();
+
+        assertThatThrownBy(() -> importWithAction(List.of(LocalFile.describeFile(held)), added, false, _ -> {
+                    client.deleteDataset(dataset, null);
+                    if (recreatesDataset) {
+                        runImport(other).assertSuccess();
+                    }
+                }))
+                .hasMessageContaining("was deleted during the import");
+
+        assertThat(client.listDatasets().stream()
+                        .filter(status -> status.name().equals(dataset))
+                        .mapToLong(DatasetStatus::rowCount)
+                        .sum())
+                .isEqualTo(recreatesDataset ? 10 : 0);
+        assertThat(findOpenImport(client)).isEmpty();
+    }
+
     private DatasetStatus importConcurrently(Path file, boolean skipsImported, Object... otherArguments)
             throws IOException {
         return importWithAction(
@@ -94,13 +119,20 @@ class ConcurrentImportIT extends ImportFixture {
     /** Runs {@code action} when the command opens {@code file} for its upload. */
     private DatasetStatus importWithAction(Path file, boolean skipsImported, Consumer<OpenImport> action)
             throws IOException {
+        return importWithAction(List.of(), file, skipsImported, action);
+    }
+
+    private DatasetStatus importWithAction(
+            List<InputFile> earlierInputs, Path file, boolean skipsImported, Consumer<OpenImport> action)
+            throws IOException {
         AtomicBoolean hasRun = new AtomicBoolean();
         InputFile input = new InterceptedFile(
                 LocalFile.describeFile(file),
                 () -> findOpenImport(client)
                         .filter(_ -> !hasRun.getAndSet(true))
                         .ifPresent(action));
-        DatasetStatus status = importInputs(List.of(input), skipsImported);
+        DatasetStatus status = importInputs(
+                Stream.concat(earlierInputs.stream(), Stream.of(input)).toList(), skipsImported);
         assertThat(hasRun).isTrue();
         return status;
     }

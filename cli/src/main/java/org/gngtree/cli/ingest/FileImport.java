@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
@@ -81,7 +82,13 @@ public final class FileImport {
                     && (settings.skipsImported() || !selection.getSkippedFiles().isEmpty());
             DatasetStatus status = isComplete && existing.isPresent()
                     ? client.getDataset(settings.dataset())
-                    : appendFiles(concatenateFiles(inputs, selection.getSelectedFiles()), selection, fingerprints);
+                    : appendFiles(
+                            concatenateFiles(inputs, selection.getSelectedFiles()),
+                            selection,
+                            fingerprints,
+                            existing.orElse(null));
+            // A deletion can also fall between the last check and the commit.
+            checkSkippedFiles(selection, existing.orElse(null), () -> Optional.of(status));
             List<MatchedFile> matchedFiles = new ArrayList<>(selection.getSkippedFiles());
             matchedFiles.addAll(Objects.requireNonNullElse(status.matchedFiles(), List.of()));
             selection.getMessages().forEach(console::printMessage);
@@ -106,7 +113,8 @@ public final class FileImport {
         client.awaitDeletion(deletion);
     }
 
-    private DatasetStatus appendFiles(VectorFiles files, FileSelection selection, FileFingerprints fingerprints)
+    private DatasetStatus appendFiles(
+            VectorFiles files, FileSelection selection, FileFingerprints fingerprints, @Nullable DatasetStatus original)
             throws IOException {
         files.listMessages().forEach(console::printMessage);
         return new ResumableImport(
@@ -116,8 +124,26 @@ public final class FileImport {
                         files,
                         fingerprints,
                         selection::getRecordedName,
-                        createCommitRequest(selection))
+                        createCommitRequest(selection),
+                        () -> checkSkippedFiles(selection, original, this::findDataset))
                 .completeImport();
+    }
+
+    /** Throws if files were skipped for those of {@code original}, and {@code reader} shows that this dataset has been deleted. */
+    private void checkSkippedFiles(
+            FileSelection selection, @Nullable DatasetStatus original, Supplier<Optional<DatasetStatus>> reader) {
+        if (original != null
+                && !selection.getSkippedFiles().isEmpty()
+                && reader.get()
+                        .filter(current -> current.generation() == original.generation())
+                        .isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "dataset '%s' was deleted during the import, which had skipped %d files because of it; repeat the command"
+                            .formatted(
+                                    settings.dataset(),
+                                    selection.getSkippedFiles().size()));
+        }
     }
 
     private CommitRequest createCommitRequest(FileSelection selection) {

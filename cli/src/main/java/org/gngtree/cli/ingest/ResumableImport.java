@@ -41,10 +41,11 @@ final class ResumableImport {
     private final List<String> names;
     private final ImportRequest request;
     private final CommitRequest commitRequest;
+    private final Runnable commitCheck;
     private String key;
     private ImportSession session;
 
-    /** Opens an import of {@code files}, or finds the open one. {@code getName} returns the name that the dataset records. */
+    /** Opens an import of {@code files}, or finds the open one. {@code getName} returns the name that the dataset records, and {@code commitCheck} can refuse the commit. */
     ResumableImport(
             GngTreeClient client,
             Console console,
@@ -52,7 +53,9 @@ final class ResumableImport {
             VectorFiles files,
             FileFingerprints fingerprints,
             Function<InputFile, String> getName,
-            CommitRequest commitRequest) {
+            CommitRequest commitRequest,
+            Runnable commitCheck) {
+        this.commitCheck = commitCheck;
         this.commitRequest = commitRequest;
         this.client = client;
         this.console = console;
@@ -127,6 +130,7 @@ final class ResumableImport {
         } else {
             transfer.uploadChunks();
         }
+        commitCheck.run();
         return client.commitImport(session.id(), transfer.getChunkCount(), commitRequest);
     }
 
