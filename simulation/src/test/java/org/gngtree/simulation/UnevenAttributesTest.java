@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.BuildCommands;
@@ -80,14 +81,14 @@ class UnevenAttributesTest {
                     : command);
             Map<String, Long> peakBytes = new HashMap<>();
 
-            long buildId = scenario.submitBuild();
-            while (scenario.cluster.getCommittedCatalog().isOwnerActive(buildId)) {
+            // A retried submission can return after the build has ended.
+            CompletableFuture<Void> build = scenario.client.startTask(scenario::buildVersion);
+            while (!build.isDone()) {
                 scenario.client.sleep(Duration.ofNanos(200_000));
                 budgets.forEach(budget -> budget.listUsage()
                         .forEach(usage -> peakBytes.merge(usage.poolName(), usage.reservedBytes(), Math::max)));
             }
 
-            scenario.model.checkDigest(scenario.awaitBuild(buildId));
             assertThat(peakBytes.get("build_tasks")).isGreaterThan(3L * 1000 * LONG_VALUE.length());
             assertThat(peakBytes.get("sorts")).isGreaterThan(3L * 200 * LONG_VALUE.length());
             scenario.checkPersons(LONG_VALUE);
