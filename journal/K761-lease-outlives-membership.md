@@ -17,6 +17,9 @@ The leader waits 132 s after a majority of the workers has applied that value, a
 | **A derived value, with its expiry in the catalog** | The second option at level 1, and one wait per removal at level 2 |
 | Making `node remove` wait | Leaves replacements, and blocks the operator although there may be no edit |
 
+**Wrong guess.** The first version took every higher sum of generations for a replacement. But `init --add` gives a generation too, so each added worker delayed deletions by 132 s. The simulation adds
+workers without one, and only a reproduction script showed it. At level 2 the registration of a new member now raises the recorded value alike. At level 1 an addition still causes the wait.
+
 **Cost.** Removing a dead node no longer shortens the wait: edits and revocations stay pending until 132 s after a removal, a readmission or a replacement. Until `finalize-upgrade`, a cluster that has had one
 waits once more after each election, and a leader of 0.5.0 does not wait.
 

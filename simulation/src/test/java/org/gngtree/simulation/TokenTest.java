@@ -153,6 +153,20 @@ class TokenTest {
         });
     }
 
+    @Test
+    void revocationDoesNotWaitAfterAnAddition() {
+        scripted.runUnchecked(() -> {
+            createToken("a", "first");
+            generations.put("worker-5", 1_800_000_000L);
+            cluster.addWorker("zone-0");
+            scripted.convergence.waitUntilResolved(
+                    "addition",
+                    () -> cluster.getCommittedCatalog().members().containsKey("worker-5") ? null : "worker-5");
+
+            assertThat(measureRevocation("a")).isLessThan(ReadLease.DURATION.dividedBy(2));
+        });
+    }
+
     private void awaitWorkerDown() {
         scripted.convergence.waitUntilResolved(
                 "worker-0 is down",

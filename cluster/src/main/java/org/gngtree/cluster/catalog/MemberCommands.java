@@ -39,6 +39,12 @@ public final class MemberCommands {
                 if (Boolean.TRUE.equals(recordsJoins)) {
                     recordJoin(editor, registration.descriptor(), previous);
                 }
+                long generation = registration.descriptor().resolveGeneration();
+                if (previous == null && generation > 0 && level >= FeatureLevels.LEVEL_2) {
+                    // An added node has a generation too, but replaces no process.
+                    editor.updateMemberChanges(changes -> changes.withExpiredDepartures(
+                            changes.resolveExpiredDepartures().addGeneration(generation)));
+                }
                 editor.putMember(new Member(
                         registration.descriptor(),
                         registration.taskSlotCount(),
