@@ -28,7 +28,7 @@ import org.gngtree.cluster.runtime.Tasks;
 
 /**
  * Lets a reader keep the files that it started with. A file that leaves the catalog stays on its workers, and known to every node, for
- * {@link #RETENTION}, and beyond that while an earlier reader of its dataset renews its hold. Thread-safe. See journal/K550-reader-holds.md.
+ * {@link #RETENTION}, and beyond that while an earlier reader of its dataset renews its hold. Thread-safe. See journal/K550-scan-during-compaction.md.
  */
 public final class ReaderHolds {
     /** How long a file outlives its last reference. It exceeds the query timeout, so a query needs no hold. */
