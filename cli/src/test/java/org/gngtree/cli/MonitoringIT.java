@@ -152,7 +152,7 @@ class MonitoringIT {
                     api.callOperation("beginImport", importRequest, 200, "tiny").get("id");
             api.callOperation("uploadChunk", "AAAABBBB", 204, importId, 0, "two.fbin");
             api.callOperation("uploadColumns", "{\"labels\": [\"a\", \"b\"]}", 204, importId, 0);
-            api.callOperation("commitImport", "", 200, importId, 1);
+            api.callOperation("commitImport", "{}", 200, importId, 1);
             long id = awaitCommit(
                     api.callOperation("submitBuild", "{\"plan\": {\"row_files\": \"on_builder\"}}", 202, "tiny")
                             .get("id")
