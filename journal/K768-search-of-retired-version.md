@@ -9,6 +9,6 @@
 **Fix.** The worker falls back to the [edits that it last saw](K550-scan-during-compaction.md) while the version was retained, whose files are kept too. That needs no field in the catalog, as the report had proposed, so it works at feature level 1.
 The same serves a candidates request whose edit is merged while it runs. Such a request may take 100 s, so it also holds its files and its version's catalog, which were kept for 60 s and 30 s.
 
-**Left.** By reading, the unindexed rows of a candidates request still need their edits in the current catalog, so a merge after 70 s can give it a 503.
+**A wrong guess.** `TailCache` also needs its edit in the current catalog, so a merge seemed able to fail a long search of unindexed rows. A simulation of that passed without a change, probably because the next worker loads the chunks itself.
 
 **Tests.** `ReaderHoldsTest.searchOutlastsTheRetirementOfAVersionWithMergedCorrections` and `longCandidateSearchOutlastsTheRetirementOfItsVersion`, which fail without the fix.
