@@ -19,4 +19,4 @@ A conditional `PUT` needs a placeholder, which can itself be late.
 **Limit.** A worker that is paused directly before it creates the temporary file can create that, and its directory, late. It deletes the file at once, unless it is killed first.
 Readers of Parquet ignore the name.
 
-**Test.** `LateExportWriteTest` stalls a worker before each access. `ImportIT.exportsToS3AndRestoresOnEitherRoute` covers the copy, without a pause.
+**Test.** `LateExportWriteTest` stalls a worker before the creation and before the rename. `ImportIT.exportsToS3AndRestoresOnEitherRoute` covers the copy, without a pause.

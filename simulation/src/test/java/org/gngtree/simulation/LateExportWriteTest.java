@@ -20,8 +20,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A worker stalls before one of its accesses to the directory of an export, and continues after that directory has been moved away. */
 class LateExportWriteTest {
@@ -35,10 +34,11 @@ class LateExportWriteTest {
 
     private int accessCount;
 
-    /** The accesses of a part open the directory, create the temporary file, read the manifest, and rename the file. */
-    @ParameterizedTest(name = "stalls at access {0}, exports again: {1}")
-    @CsvSource({"2,true", "2,false", "3,true", "4,true", "4,false"})
-    void stalledWorkerWritesNothingAtTheLocation(int stalledAccess, boolean exportsAgain) {
+    /** The worker writes two parts. Each opens the directory, creates the temporary file, reads the manifest, and renames the file. */
+    @CartesianTest(name = "stalls at access {0}, exports again: {1}")
+    void stalledWorkerWritesNothingAtTheLocation(
+            @CartesianTest.Values(ints = {3, 4, 8}) int stalledAccess,
+            @CartesianTest.Values(booleans = {false, true}) boolean exportsAgain) {
         DeletionScenario scenario = new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) ->
                 NodeFactory.PRODUCTION.startNode(
                         descriptor,
