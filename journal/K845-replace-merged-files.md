@@ -12,6 +12,7 @@ A retry continues from the last step. The owner and the client's import get keep
 
 **Options.** Removing a merged record whole, or writing all pieces in one pass, would be faster. Both need a new command or message, and so would not work at feature level 1.
 
-**Cost.** The rows are written once per step. An abandoned `--replace` import delays the merging of its files until it ends.
+**Cost.** The replacement of the report took 87 s, and 50 s without merging (one run each, on an overloaded machine).
+The rows are written once per step. An abandoned `--replace` import delays the merging of its files until it ends.
 
 **Test.** `MergeLimitsTest.importReplacesAllMergedFilesAlthoughThePiecesAreSlow`.
