@@ -11,6 +11,7 @@ import org.gngtree.cluster.build.source.SourceFiles;
 import org.gngtree.cluster.build.source.SourcePlanner;
 import org.gngtree.cluster.build.train.CheckpointStore;
 import org.gngtree.cluster.build.train.LevelTrainer;
+import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.Leadership;
@@ -60,7 +61,7 @@ public final class BuildServices {
         this.edits = files.edits();
         this.versionLoader = versionLoader;
         workspaces = new Workspaces(files);
-        sourceChooser = new SourceChooser(files);
+        sourceChooser = new SourceChooser(files, () -> BuildSizing.computeMaxTaskBytes(node));
         shuffle = new Shuffle(node, store, workspaces, recorder);
         levelTrainer = new LevelTrainer(files, workspaces, recorder);
         checkpoints = new CheckpointStore(node.scheduler(), transfer, replicator);

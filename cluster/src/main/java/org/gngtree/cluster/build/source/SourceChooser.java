@@ -10,8 +10,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -38,8 +38,11 @@ public final class SourceChooser {
 
     private final SourceFiles files;
     private final NodeContext node;
+    private final LongSupplier maxTaskBytes;
 
-    public SourceChooser(SourceFiles files) {
+    /** {@code maxTaskBytes} returns the size of a task that fits every worker. */
+    public SourceChooser(SourceFiles files, LongSupplier maxTaskBytes) {
+        this.maxTaskBytes = maxTaskBytes;
         this.files = files;
         this.node = files.node();
         node.rpc().registerHandler(LIST_ROW_FILES, this::listRowFiles);
@@ -97,7 +100,7 @@ public final class SourceChooser {
                 && chunks.stream()
                                 .mapToLong(chunk -> sizes.estimateColumnBytes(catalog, chunk))
                                 .sum()
-                        > BuildSizing.computeMaxTaskBytes(node);
+                        > maxTaskBytes.getAsLong();
     }
 
     /** Release 0.5.0 could omit corrected values from an index, and copy that omission. It can take part in any build below level 2. */
