@@ -24,6 +24,7 @@ import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.build.publish.CodebookFile;
+import org.gngtree.cluster.build.publish.CodebookStore;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Command;
@@ -54,8 +55,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class IndexPatchTest {
     private static final int ROW_COUNT = 24_000;
 
-    private final ScriptedCluster scripted = new ScriptedCluster(NodeFactory.PRODUCTION, createShape(), 32);
-    private final SimulatedCluster cluster = scripted.cluster;
+    private ScriptedCluster scripted = createCluster(6);
+    private SimulatedCluster cluster = scripted.cluster;
 
     @Test
     void replicasReceiveOnlyWhatTheyLackNightAfterNight() {
@@ -200,6 +201,36 @@ class IndexPatchTest {
             if (alsoLostKind == BlobKind.CODEBOOKS) {
                 scripted.convergence.awaitStorage();
             }
+            destroyFile(index);
+            restartNodes();
+
+            checkVersion();
+        });
+    }
+
+    /** The second rebuild reads the entry that the replacement of the other codebook file has stored. */
+    @Test
+    void replacementOfACodebookFileKeepsTheEntryOfALostIndex() {
+        scripted = createCluster(12);
+        cluster = scripted.cluster;
+        runWithVersion(() -> {
+            Set<Long> firstHashes = listCodebookHashes(listBlobs(BlobKind.INDEX));
+            buildNight();
+            scripted.convergence.awaitStorage();
+            assertThat(listBlobs(BlobKind.CODEBOOKS)).hasSizeGreaterThan(1);
+            Blob lostFile = listBlobs(BlobKind.CODEBOOKS).getLast();
+            Blob index = listBlobs(BlobKind.INDEX).stream()
+                    .filter(blob -> firstHashes.containsAll(listCodebookHashes(List.of(blob))))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(CodebookStore.findForRepair(cluster.getCommittedCatalog(), index.name(), null))
+                    .isNotNull()
+                    .matches(parent -> !parent.codebooks().file().name().equals(lostFile.name()));
+            destroyFile(lostFile);
+            destroyFile(index);
+            restartNodes();
+            scripted.convergence.awaitStorage();
+
             destroyFile(index);
             restartNodes();
 
@@ -431,12 +462,14 @@ class IndexPatchTest {
         });
     }
 
-    private static ClusterShape createShape() {
+    private static ScriptedCluster createCluster(int workerCount) {
         ClusterSettings settings = ClusterSettings.createDefault(
-                        List.of("coordinator-0", "coordinator-1", "coordinator-2"), 6, 1L << 30)
+                        List.of("coordinator-0", "coordinator-1", "coordinator-2"), workerCount, 1L << 30)
                 .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60))
                 .withTrainingVariant(TrainingVariant.STABLE_MINIATURE);
-        return new ClusterShape(3, 6, 3, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+        ClusterShape shape =
+                new ClusterShape(3, workerCount, 3, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+        return new ScriptedCluster(NodeFactory.PRODUCTION, shape, 32);
     }
 
     @FunctionalInterface

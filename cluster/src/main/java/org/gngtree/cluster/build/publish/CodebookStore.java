@@ -165,14 +165,14 @@ public final class CodebookStore {
 
     /**
      * Replaces the files of a version, of which {@code lost} is one, by files with the codebooks of its own index files, once all that still exist
-     * have replied. The files of a running build wait for its commit.
+     * have replied. The files of a running build wait for its commit, and those with the entry of a lost index file for its rebuild.
      */
     public void replaceLostFile(Leadership leadership, Blob lost) {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Version version =
                 catalog.requireBuild(BlobNames.getOwnerId(lost.name())).version();
-        if (version == null || !catalog.blobs().containsKey(lost.name())) {
+        if (version == null || !catalog.blobs().containsKey(lost.name()) || hasEntryOfLostIndex(health, version)) {
             return;
         }
         List<StoredFile> stored = startFiles(catalog, version, version.buildId()).stream()
@@ -187,6 +187,16 @@ public final class CodebookStore {
             leadership.commitCommand(new Inheritance.ReplaceCodebooks(
                     lost.name(), Inheritance.fromFiles(catalog.getBuildKey(version.buildId()), shards, blobs), blobs));
         }
+    }
+
+    /** Returns whether a codebook file of {@code version} that is not lost has the only copy of an index file's codebooks. */
+    private static boolean hasEntryOfLostIndex(ReplicaHealth health, Version version) {
+        Catalog catalog = health.getCatalog();
+        return IntStream.range(0, version.shardCount())
+                .mapToObj(catalog.getBuildKey(version.buildId())::getIndexName)
+                .filter(name -> health.isLost(catalog.requireBlob(name)))
+                .flatMap(name -> Stream.ofNullable(findForRepair(catalog, name, null)))
+                .anyMatch(parent -> !health.isLost(parent.codebooks().file));
     }
 
     private <Q, R> R callAny(List<String> workers, HedgePolicy policy, RpcMethod<Q, R> method, Q request) {
