@@ -17,6 +17,7 @@ import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.EditMerges;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.membership.ImportKeepalive;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
@@ -35,7 +36,7 @@ public final class EditRewriter {
     public long runWithOwner(Dataset dataset, LongUnaryOperator action) {
         long ownerId = openOwner(dataset);
         try {
-            return action.applyAsLong(ownerId);
+            return ImportKeepalive.runWithKeepalive(node, ownerId, () -> action.applyAsLong(ownerId));
         } catch (ApiException error) {
             node.scheduler()
                     .startThread(() -> Tasks.tryAction(

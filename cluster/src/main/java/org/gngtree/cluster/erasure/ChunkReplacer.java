@@ -22,6 +22,7 @@ import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.column.ColumnSizes;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.membership.ImportKeepalive;
 import org.gngtree.cluster.membership.NodeContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,7 @@ record ChunkReplacer(
         Consumer<Chunk> onFailure) {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkReplacer.class);
 
-    /** Keeps a batch far below the idle timeout of its import and the size limit of a command. */
+    /** Keeps a batch far below the size limit of a command. */
     private static final int BATCH_CHUNKS_PER_WORKER = 8;
 
     private static final int MAX_BATCH_CHUNK_COUNT = 1024;
@@ -54,16 +55,19 @@ record ChunkReplacer(
                 EditCommands.createOwner(dataset, node.scheduler().getRandomLong()));
         Catalog catalog = catalogSupplier.get();
         AtomicInteger nextIndex = new AtomicInteger(tasks.size());
-        List<Optional<ErasureCommands.Replacement>> results = node.tasks()
-                .mapParallel(
-                        IntStream.range(0, tasks.size()).boxed().toList(),
-                        Math.max(1, catalog.listWorkers().size()),
-                        index -> tryRewriteChunk(
-                                catalog,
-                                dataset,
-                                ownerId,
-                                part -> part == 0 ? index : nextIndex.getAndIncrement(),
-                                tasks.get(index)));
+        List<Optional<ErasureCommands.Replacement>> results = ImportKeepalive.runWithKeepalive(
+                node,
+                ownerId,
+                () -> node.tasks()
+                        .mapParallel(
+                                IntStream.range(0, tasks.size()).boxed().toList(),
+                                Math.max(1, catalog.listWorkers().size()),
+                                index -> tryRewriteChunk(
+                                        catalog,
+                                        dataset,
+                                        ownerId,
+                                        part -> part == 0 ? index : nextIndex.getAndIncrement(),
+                                        tasks.get(index))));
         IntStream.range(0, tasks.size())
                 .filter(index -> results.get(index).isEmpty())
                 .forEach(index -> onFailure.accept(tasks.get(index).erasable.chunk()));

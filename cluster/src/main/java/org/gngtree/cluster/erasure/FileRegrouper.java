@@ -1,17 +1,14 @@
 package org.gngtree.cluster.erasure;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
@@ -26,7 +23,7 @@ import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.MergeCommands;
 import org.gngtree.cluster.catalog.MergedFile;
 import org.gngtree.cluster.catalog.SnapshotKey;
-import org.gngtree.cluster.ingest.ImportSupervisor;
+import org.gngtree.cluster.membership.ImportKeepalive;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.LostEdits;
@@ -45,7 +42,6 @@ public final class FileRegrouper {
     private static final int MAX_BATCH_SPLIT_COUNT = 64;
 
     private static final int PLANS_PER_WORKER = 4;
-    private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(15);
 
     private final NodeContext node;
 
@@ -61,7 +57,7 @@ public final class FileRegrouper {
     /** Returns once no file that the commit of the open import {@code source} would replace is merged. */
     public void isolateReplacedFiles(Import source) {
         if (Boolean.TRUE.equals(source.files().replacesFiles())) {
-            runWithKeepalive(source.id(), () -> {
+            ImportKeepalive.runWithKeepalive(node, source.id(), () -> {
                 isolateFiles(source.dataset(), source::listReplacedFiles);
                 return true;
             });
@@ -157,23 +153,6 @@ public final class FileRegrouper {
         return new Plan(List.of(owner), groupCounts);
     }
 
-    /** Keeps the leader from aborting the import {@code importId} as idle while {@code work} runs. */
-    private <T> T runWithKeepalive(long importId, Supplier<T> work) {
-        CompletableFuture<Void> completion = new CompletableFuture<>();
-        node.scheduler().startThread(() -> {
-            while (!node.tasks().awaitDone(completion, KEEPALIVE_INTERVAL)) {
-                Tasks.tryAction(
-                        "Renewing import " + importId,
-                        () -> node.catalogClient().callLeader(ImportSupervisor.KEEP_ALIVE, importId));
-            }
-        });
-        try {
-            return work.get();
-        } finally {
-            completion.complete(null);
-        }
-    }
-
     private boolean regroupFiles(Dataset dataset, List<Plan> plans, BiConsumer<Plan, ApiException> onFailure) {
         if (plans.isEmpty()) {
             return false;
@@ -184,7 +163,8 @@ public final class FileRegrouper {
                         EditCommands.createOwner(dataset, node.scheduler().getRandomLong()));
         AtomicInteger nextIndex = new AtomicInteger();
         try {
-            List<Optional<MergeCommands.Regrouping>> results = runWithKeepalive(
+            List<Optional<MergeCommands.Regrouping>> results = ImportKeepalive.runWithKeepalive(
+                    node,
                     ownerId,
                     () -> node.tasks()
                             .mapParallel(

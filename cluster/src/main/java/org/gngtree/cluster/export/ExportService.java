@@ -27,7 +27,7 @@ import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.ColumnSizes;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
-import org.gngtree.cluster.ingest.ImportSupervisor;
+import org.gngtree.cluster.membership.ImportKeepalive;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Tasks;
@@ -191,7 +191,7 @@ public final class ExportService {
             node.scheduler()
                     .startThread(() -> Tasks.tryAction(
                             "Renewing an export",
-                            () -> node.catalogClient().callLeader(ImportSupervisor.KEEP_ALIVE, id)));
+                            () -> node.catalogClient().callLeader(ImportKeepalive.KEEP_ALIVE, id)));
         }
         return plan;
     }

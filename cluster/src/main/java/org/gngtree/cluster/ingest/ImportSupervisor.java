@@ -45,10 +45,6 @@ public final class ImportSupervisor {
     public static final RpcMethod<LeaderRequest<Boolean>, OpenImport[]> LIST =
             LeaderRequest.defineMethod("leader.list-imports", RPC_TIMEOUT, Boolean.class, OpenImport[].class);
 
-    /** Restarts the timeout of an export, which stores no chunk. */
-    public static final RpcMethod<LeaderRequest<Long>, Boolean> KEEP_ALIVE =
-            LeaderRequest.defineMethod("leader.keep-import-alive", RPC_TIMEOUT, Long.class, Boolean.class);
-
     private static final String ABANDONMENT_REASON = "its client sent nothing for ";
     private static final Duration RESUMABLE_TIMEOUT = Duration.ofHours(6);
 

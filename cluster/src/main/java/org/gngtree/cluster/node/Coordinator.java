@@ -23,6 +23,7 @@ import org.gngtree.cluster.lease.EditAcknowledger;
 import org.gngtree.cluster.lease.JoinConfirmer;
 import org.gngtree.cluster.lease.LeaseGrantor;
 import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.ImportKeepalive;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
@@ -120,7 +121,7 @@ final class Coordinator {
         registerLeaderHandler(
                 ImportSupervisor.BEGIN,
                 (_, command) -> Objects.requireNonNull(importSupervisor).beginImport(command));
-        registerLeaderHandler(ImportSupervisor.KEEP_ALIVE, (_, importId) -> {
+        registerLeaderHandler(ImportKeepalive.KEEP_ALIVE, (_, importId) -> {
             Objects.requireNonNull(importSupervisor).recordKeepalive(importId);
             return true;
         });
