@@ -24,4 +24,5 @@ Such a file does not account for missing rows of a chunk either. At level 1, a f
 **Remainder.** An edit is skipped although it was committed if all its holders stopped between storing the file and seeing the commit, and stayed down until the recovery.
 Attempts from before `finalize-upgrade` have no marker.
 
-**Tests.** `UncommittedEditTest.interruptedReplacementDeletesNoRow` and `decisionWaitsForAWorkerThatMayHaveSeenTheCommit`.
+**Tests.** `UncommittedEditTest.interruptedReplacementDeletesNoRow`, `decisionWaitsForAWorkerThatMayHaveSeenTheCommit` and
+`refusedReplacementDeletesNoRowAtTheInitialFeatureLevel`.

@@ -87,11 +87,18 @@ class RestoreModelTest {
                     moveSplitChunk();
                 }
                 restoreCatalog(restoreLog);
-                buildVersion();
-                checkRows(readPersons());
-                scenario.verifyVersions();
+                scenario.scripted.convergence.runWithDeadline("the checks after a restore", this::checkNewVersion);
             }
         });
+    }
+
+    /** A version of the backup may need a removed file that the lost history has erased (K805), so only the new one is verified. */
+    private void checkNewVersion() {
+        long version = scenario.awaitBuild(scenario.submitBuild()).version();
+        checkRows(readPersons());
+        assertThat(client.callWithRetries("verify", api -> api.verifyVersion(DATASET, version))
+                        .problems())
+                .isEmpty();
     }
 
     private void importFiles() {

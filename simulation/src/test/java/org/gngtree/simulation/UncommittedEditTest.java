@@ -8,9 +8,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -81,13 +84,49 @@ class UncommittedEditTest {
         });
     }
 
-    /** Stops the coordinators once the edit file of an import that replaces p1 is on a worker, and returns its holders. */
-    private List<SimulatedNode> interruptReplacement() {
-        long importId = scenario.uploadFile("enrolment", 50, 1, "person");
-        Predicate<SimulatedNode> holdsAttempt = node -> node.getMachine().getDisk().getFiles().keySet().stream()
+    /** No holder records a commit there, but the backup shows that the request has aborted its attempt. */
+    @Test
+    void refusedReplacementDeletesNoRowAtTheInitialFeatureLevel() {
+        DeletionScenario initial = new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
+            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, FeatureLevels.INITIAL);
+            node.start();
+            return node.getApi();
+        }));
+        initial.runWithVersion(() -> {
+            long importId = initial.uploadFile("enrolment", 50, 1, "person");
+            assertThat(initial.client.tryWithRetries(
+                            "commit", ErrorCode.CONFLICT, api -> api.commitImport(importId, 2)))
+                    .isEmpty();
+            SimulatedNode holder = initial.cluster
+                    .listNodes(node -> holdsEditFile(node, importId))
+                    .getFirst();
+            holder.getMachine().cutPower();
+            initial.client.sleep(Duration.ofSeconds(10));
+            assertThat(holdsEditFile(holder, importId)).isTrue();
+            Runnable restoreLog = initial.cluster.backUpLog();
+            initial.deletePersons("p2");
+            initial.forceRecovery(restoreLog, List.of());
+
+            initial.recoverDeletions(true);
+
+            assertThat(initial.cluster.getCommittedCatalog().resolveFeatureLevel())
+                    .isEqualTo(FeatureLevels.INITIAL_LEVEL);
+            initial.checkPersons("p1", "p2");
+        });
+    }
+
+    /** Returns whether {@code node} has the file of an edit that began after import {@code importId}. */
+    private static boolean holdsEditFile(SimulatedNode node, long importId) {
+        return node.getMachine().getDisk().getFiles().keySet().stream()
                 .anyMatch(name -> BlobNames.isBlobName(name)
                         && BlobKind.EDIT.matchesName(name)
                         && BlobNames.getOwnerId(name) > importId);
+    }
+
+    /** Stops the coordinators once the edit file of an import that replaces p1 is on a worker, and returns its holders. */
+    private List<SimulatedNode> interruptReplacement() {
+        long importId = scenario.uploadFile("enrolment", 50, 1, "person");
+        Predicate<SimulatedNode> holdsAttempt = node -> holdsEditFile(node, importId);
         client.startTask(() -> assertThatThrownBy(
                         () -> client.callNode(cluster.getNode("coordinator-0"), api -> api.commitImport(importId, 1)))
                 .isInstanceOf(ApiException.class));
