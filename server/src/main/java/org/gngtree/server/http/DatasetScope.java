@@ -5,14 +5,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildApi;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.DigestRequest;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExportLocation;
+import org.gngtree.api.LoadRequest;
 import org.gngtree.api.OpenImport;
 import org.gngtree.api.ScheduleStatus;
 import org.gngtree.cluster.node.TokenAuthority;
+import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.formats.storage.InputLocations;
 import org.jspecify.annotations.Nullable;
 
 /** Confines a token to its datasets. A route that this class does not know is closed to such a token. */
@@ -33,7 +39,7 @@ final class DatasetScope {
 
     /** Runs the operation of {@code route} for a token that opens only {@code datasets}, or throws. */
     @Nullable
-    Object runOperation(Route route, Exchange exchange, List<String> datasets) {
+    Object runOperation(Route route, HttpExchange exchange, List<String> datasets) {
         if (LIST_PATHS.contains(route.path()) && route.method().equals("GET")) {
             Map<?, ?> wrapper =
                     (Map<?, ?>) Objects.requireNonNull(route.operation().apply(exchange));
@@ -53,7 +59,30 @@ final class DatasetScope {
             throw new ApiException(
                     ErrorCode.FORBIDDEN, "the token opens only the datasets " + String.join(", ", datasets));
         }
+        exchange.setBodyCheck(DatasetScope::checkLocations);
         return route.operation().apply(exchange);
+    }
+
+    /** The workers' directories can hold the files of any dataset. In S3, the caller's own credentials decide. */
+    private static void checkLocations(Object body) {
+        Stream<String> locations = switch (body) {
+            case ExportLocation export -> Stream.of(export.location());
+            case LoadRequest load -> streamFiles(load.files()).map(LoadRequest.SourceFile::location);
+            case DigestRequest digest -> streamFiles(digest.files()).map(DigestRequest.SizedFile::location);
+            default -> Stream.empty();
+        };
+        if (!locations.allMatch(
+                location -> InputLocations.isS3Location(Arguments.checkPresent("location", location)))) {
+            throw new ApiException(
+                    ErrorCode.FORBIDDEN,
+                    "a token that is limited to datasets cannot use the workers' directories;"
+                            + " omit --on-workers, use an s3:// location, or use a token for all datasets");
+        }
+    }
+
+    private static <T> Stream<T> streamFiles(List<T> files) {
+        return Arguments.checkPresent("files", files).stream()
+                .map(file -> Arguments.checkPresent("each of files", file));
     }
 
     private Optional<String> findDataset(String path, Exchange exchange) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
@@ -29,6 +30,7 @@ final class HttpExchange implements Exchange {
     private final InputStream body;
     private @Nullable RequestBody admittedBody;
     private Runnable bodyListener = () -> {};
+    private Consumer<Object> bodyCheck = _ -> {};
 
     HttpExchange(Request request) {
         this.request = request;
@@ -59,6 +61,11 @@ final class HttpExchange implements Exchange {
         }
         admittedBody = new RequestBody(request, body, memory, pace);
         bodyListener = listener;
+    }
+
+    /** {@code check} receives the parsed JSON body before the operation does, and can refuse the request. */
+    void setBodyCheck(Consumer<Object> check) {
+        bodyCheck = check;
     }
 
     /** Refuses other query parameters, because ignoring a misspelled one would change the meaning of the request. */
@@ -139,6 +146,7 @@ final class HttpExchange implements Exchange {
     public <T> T readJson(Class<T> type, int limitBytes) {
         T value = Objects.requireNonNull(admittedBody).readJson(type, limitBytes);
         bodyListener.run();
+        bodyCheck.accept(value);
         return value;
     }
 

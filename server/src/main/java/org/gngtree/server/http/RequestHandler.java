@@ -148,7 +148,7 @@ final class RequestHandler extends Handler.Abstract {
         return route.method() + " " + route.path();
     }
 
-    private @Nullable Object runOperation(Route route, Exchange exchange, AccessControl.Caller caller) {
+    private @Nullable Object runOperation(Route route, HttpExchange exchange, AccessControl.Caller caller) {
         try {
             return caller.datasets() == null
                     ? route.operation().apply(exchange)

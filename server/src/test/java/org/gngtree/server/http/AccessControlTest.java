@@ -24,6 +24,8 @@ import org.gngtree.server.config.ConfigurationDirectory;
 import org.gngtree.server.config.NodeAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.DeserializationFeature;
 
 class AccessControlTest {
@@ -42,7 +44,7 @@ class AccessControlTest {
             "PUT /v1/imports/1/chunks/1?file=1",
             "PUT /v1/imports/1/chunks/1/labels",
             "POST /v1/imports/1/load",
-            "POST /v1/imports/1/commit",
+            "POST /v1/imports/1/commit?chunk_count=1",
             "DELETE /v1/imports/1",
             "GET /v1/imports",
             "POST /v1/file-digests",
@@ -86,6 +88,29 @@ class AccessControlTest {
                                 .statusCode())
                         .isIn(200, 202, 204, 400);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            POST /v1/datasets/1/export  | {"location": "%s"}
+            POST /v1/datasets/1/restore | {"location": "%s"}
+            POST /v1/imports/1/load     | {"files": [{"name": "a", "location": "s3://b/a", "row_count": 1}, {"name": "b", "location": "%s", "row_count": 1}]}
+            POST /v1/file-digests       | {"files": [{"location": "s3://b/a", "size": 1}, {"location": "%s", "size": 1}]}
+            """)
+    void tokenWithDatasetsOpensNoDirectoryOfTheWorkers(String requestLine, String bodyTemplate) throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            String localBody = bodyTemplate.formatted("/share/other");
+            assertProblem(
+                    fixture.sendRequest(requestLine, localBody, "Authorization", "Bearer gngt_ADMIN_1"),
+                    ErrorCode.FORBIDDEN,
+                    "the workers' directories");
+            assertThat(fixture.calls).isEmpty();
+
+            fixture.sendRequest(requestLine, localBody, "Authorization", "Bearer gngt_ADMIN");
+            fixture.sendRequest(
+                    requestLine, bodyTemplate.formatted("s3://b/c"), "Authorization", "Bearer gngt_ADMIN_1");
+            assertThat(fixture.calls).hasSize(2);
         }
     }
 
@@ -220,7 +245,8 @@ class AccessControlTest {
 
     private static String createRequestLine(Route route) {
         return route.method() + " " + route.path().replaceAll("\\{\\w+}", "1")
-                + (route.queryParameters().contains("file") ? "?file=1" : "");
+                + (route.queryParameters().contains("file") ? "?file=1" : "")
+                + (route.queryParameters().contains("chunk_count") ? "?chunk_count=1" : "");
     }
 
     @Test
