@@ -1,7 +1,9 @@
 package org.gngtree.server.http;
 
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ErrorCode;
@@ -80,7 +82,7 @@ final class RequestMonitor {
                                 Request.getRemoteAddr(call.request),
                                 call.route.method(),
                                 call.route.path(),
-                                call.exchange.getParameters(),
+                                selectLoggedParameters(call.exchange),
                                 status,
                                 code,
                                 AuditEntry.Result.summarizeResult(result),
@@ -88,6 +90,13 @@ final class RequestMonitor {
                                 evidence == null ? null : evidence.caseId(),
                                 evidence == null ? null : evidence.requestDigest(),
                                 evidence == null || result == null ? null : CaseEvidence.digestAnswer(result)));
+    }
+
+    /** Omits the filter, whose labels and attribute values would outlast the erasure of their rows. */
+    private static Map<String, String> selectLoggedParameters(HttpExchange exchange) {
+        Map<String, String> parameters = new LinkedHashMap<>(exchange.getParameters());
+        parameters.remove("filter");
+        return parameters;
     }
 
     /** Returns null for a read of status, which monitors poll. */

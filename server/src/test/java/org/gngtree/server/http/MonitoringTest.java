@@ -79,6 +79,19 @@ class MonitoringTest {
     }
 
     @Test
+    void omitsTheFilterOfARowReadFromTheAuditLog() throws IOException {
+        String requestLine = "GET /v1/datasets/d/rows/3?min_revision=2&filter="
+                + URLEncoder.encode("{\"person\": {\"eq\": \"jane\"}}", StandardCharsets.UTF_8);
+
+        assertThat(sendAs(queryToken, requestLine, "").statusCode()).isEqualTo(200);
+        fixture.monitors.auditLog().flushEntries(AuditLog.Category.QUERIES);
+
+        assertThat(fixture.calls).anyMatch(call -> call.contains("jane"));
+        assertThat(readEntries("queries").getFirst().get("parameters"))
+                .hasToString("{\"name\":\"d\",\"id\":\"3\",\"min_revision\":\"2\"}");
+    }
+
+    @Test
     void countsQueriesUnderLabelsThatNoRequestControls() {
         sendAs(queryToken, "POST /v1/datasets/chosen-1/query", PROBE);
         sendAs(queryToken, "POST /v1/datasets/chosen-2/query", "{");
