@@ -39,10 +39,12 @@ class ErasureStatus:
     unreachable_nodes: list[str]
     blocking_orphans: list[int]
     blocking_exports: list[int]
+    blocking_imports: list[int]
 
 
 def fetch_erasure_status(caller: FailoverCaller, dataset_path: str) -> ErasureStatus:
     reply = caller.execute_request(Request("GET", f"{dataset_path}/erasure"))
+    reply.setdefault("blocking_imports", [])  # A node of release 0.5.0 omits it.
     return ErasureStatus(**{field.name: reply[field.name] for field in fields(ErasureStatus)})
 
 

@@ -1,6 +1,7 @@
 package org.gngtree.api;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What keeps the deleted rows of a dataset on the disks. The lists are empty if {@code pendingRowCount} is 0.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param unreachableNodes the nodes whose files are unknown
  * @param blockingOrphans the ids of the imports and builds whose orphaned files may have such a row
  * @param blockingExports the open exports, during which no chunk can be replaced
+ * @param blockingImports the open imports whose stored chunks may have a copy of such a row
  */
 public record ErasureStatus(
         String dataset,
@@ -24,4 +26,11 @@ public record ErasureStatus(
         List<String> blockingNodes,
         List<String> unreachableNodes,
         List<Long> blockingOrphans,
-        List<Long> blockingExports) {}
+        List<Long> blockingExports,
+        List<Long> blockingImports) {
+
+    /** A node of release 0.5.0 omits {@code blockingImports}. */
+    public ErasureStatus {
+        blockingImports = Objects.requireNonNullElse(blockingImports, List.of());
+    }
+}

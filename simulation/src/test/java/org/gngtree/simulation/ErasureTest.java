@@ -49,6 +49,7 @@ class ErasureTest {
                             List.of(),
                             List.of(),
                             List.of(),
+                            List.of(),
                             List.of()));
             assertThat(scenario.findDeletedRows())
                     .anyMatch(name -> name.contains("-labels-"))
@@ -72,6 +73,24 @@ class ErasureTest {
             assertThat(scenario.buildVersion().treeDigest()).isEqualTo(digest);
             assertThatThrownBy(() -> client.callWithRetries("pin", api -> api.pinVersion(DATASET, 1, "late")))
                     .hasMessageContaining("has no version 1");
+        });
+    }
+
+    @Test
+    void openImportBlocksTheErasureUntilItsChunksAreDeleted() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.addRows(1, row -> "p" + row / 50);
+            long importId = scenario.uploadFile("interrupted.csv", 0, 1, null);
+            scenario.sendFile("base.csv", 0, 1);
+            long rowCount = scenario.deletePersons("p0").deletedRowCount();
+            client.sleep(COLLECTION_TIME);
+
+            assertThat(scenario.findDeletedRows()).isNotEmpty();
+            assertThat(scenario.getErasureStatus().pendingRowCount()).isEqualTo(rowCount);
+            assertThat(scenario.getErasureStatus().blockingImports()).containsExactly(importId);
+
+            client.runWithRetries("abort", api -> api.abortImport(importId, "abort"));
+            scenario.awaitErasure();
         });
     }
 

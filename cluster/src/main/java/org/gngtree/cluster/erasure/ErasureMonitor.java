@@ -34,7 +34,8 @@ import org.gngtree.cluster.storage.OrphanedFiles;
 
 /**
  * Tells when the rows of an edit have left the disks. Once no listed chunk has one, no listed file derives from one either. It then asks every
- * node for the files that the catalog does not list, which include the garbage and the orphaned files. Thread-safe.
+ * node for the files that the catalog does not list, which include the garbage and the orphaned files. Those and the chunks of open imports
+ * block the confirmation. Thread-safe.
  */
 public final class ErasureMonitor {
     static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -73,8 +74,10 @@ public final class ErasureMonitor {
         if (replies.size() < catalog.members().size()) {
             return;
         }
-        Set<Long> ownerIds = replies.values().stream()
-                .flatMap(owners -> Stream.concat(owners.garbage.stream(), owners.orphaned.stream()))
+        Set<Long> ownerIds = Stream.concat(
+                        streamOpenImportIds(catalog),
+                        replies.values().stream()
+                                .flatMap(owners -> Stream.concat(owners.garbage.stream(), owners.orphaned.stream())))
                 .collect(Collectors.toSet());
         for (EditHistory history : histories) {
             SortedSet<Long> revisions = listReleasedEdits(history).stream()
@@ -133,7 +136,16 @@ public final class ErasureMonitor {
                         .toList(),
                 pendingEdits.isEmpty()
                         ? List.of()
-                        : List.copyOf(dataset.input().edits().exports().keySet()));
+                        : List.copyOf(dataset.input().edits().exports().keySet()),
+                streamOpenImportIds(catalog).filter(isBlocking).sorted().toList());
+    }
+
+    /** The catalog lists the stored chunks of an open import, but no edit reaches them. */
+    private static Stream<Long> streamOpenImportIds(Catalog catalog) {
+        return catalog.imports().values().stream()
+                .filter(source -> source.state() == Import.State.OPEN
+                        && !source.listParts().isEmpty())
+                .map(Import::id);
     }
 
     private static List<Edit> listReleasedEdits(EditHistory history) {
