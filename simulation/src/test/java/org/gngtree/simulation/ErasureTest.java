@@ -10,10 +10,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ErasureStatus;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows deleted rows until no disk has them, and checks that the remaining rows keep their ids, answers and digests. */
 class ErasureTest {
@@ -91,6 +93,21 @@ class ErasureTest {
 
             client.runWithRetries("abort", api -> api.abortImport(importId, "abort"));
             scenario.awaitErasure();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K870: the catalog keeps an unsalted digest of the deletion's filter")
+    void catalogKeepsNoGuessableDigestOfAnErasedPerson() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 1, row -> "p" + row / 50);
+            scenario.deletePersons("p1");
+            scenario.awaitErasure();
+            ClientRequest guess =
+                    ClientRequest.create("guess", "delete-rows", DATASET, DeletionScenario.selectPersons("p1"));
+
+            assertThat(cluster.getCommittedCatalog().idempotentResults().toString())
+                    .doesNotContain(guess.parameterDigest());
         });
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.FileState;
 import org.gngtree.api.MatchedFile;
@@ -114,6 +115,33 @@ class FileStateTest {
             scenario.deletePersons("guest");
 
             assertThat(listStates(DATASET)).endsWith(FileState.DELETED);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K602: a deletion misses a removed file that no version has, so its import restores the rows")
+    void deletionReachesARemovedFileWithoutAVersion() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, 3);
+            scenario.removeFile(2);
+            scenario.deletePersons("p1");
+
+            assertThat(repeatFile(1).rowCount()).isEqualTo(2 * FILE_ROW_COUNT);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K602: a deletion misses the stored chunks of an open import")
+    void deletionReachesAnOpenImport() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, 3);
+            scenario.addRows(1, _ -> "p1");
+            long importId = scenario.uploadFile("retake.csv", 3 * FILE_ROW_COUNT, 1, null);
+            scenario.deletePersons("p1");
+
+            client.tryWithRetries("commit", ErrorCode.CONFLICT, api -> api.commitImport(importId, 1));
+
+            assertThat(scenario.getStatus().rowCount()).isEqualTo(2 * FILE_ROW_COUNT);
         });
     }
 

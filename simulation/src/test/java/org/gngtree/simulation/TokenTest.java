@@ -29,9 +29,12 @@ import org.gngtree.simulation.runtime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that no node accepts a revoked token, whatever has failed, on three coordinators and five workers. */
 class TokenTest {
+    private static final Duration CLOCK_ERROR = Duration.ofHours(3);
+
     private final Map<String, TokenAuthority> authorities = new HashMap<>();
     private final Map<String, Long> generations = new HashMap<>();
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
@@ -229,19 +232,41 @@ class TokenTest {
     @Test
     void tokenExpiresAtItsTime() {
         scripted.runUnchecked(() -> {
-            Instant expiryTime = Instant.ofEpochMilli(cluster.getNode("worker-1")
-                            .getMachine()
-                            .getProcess()
-                            .getEpochMillis())
-                    .plusSeconds(60);
-            String secret = callWorker(
-                            api -> api.createToken(new TokenRequest("a", TokenRole.QUERY, null, expiryTime), null))
-                    .token();
+            String secret = createExpiringToken(Duration.ofSeconds(60));
             assertOutcomeOnAllNodes(secret, "accepted");
 
             client.sleep(Duration.ofSeconds(60));
             assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
             assertThat(callWorker(ClusterApi::listTokens).getFirst().state()).isEqualTo(TokenStatus.State.EXPIRED);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K763: a node whose clock is behind accepts an expired token")
+    void oneWrongClockDoesNotReviveAnExpiredToken() {
+        scripted.runUnchecked(() -> {
+            String secret = createExpiringToken(Duration.ofSeconds(60));
+            client.sleep(Duration.ofSeconds(70));
+            assertOutcomeOnAllNodes(secret, "UNAUTHENTICATED");
+
+            cluster.getNode("worker-0").getMachine().setWallClockOffset(-CLOCK_ERROR.toMillis());
+            client.sleep(Duration.ofSeconds(20));
+
+            assertThat(verifySecret("worker-0", secret)).isIn("UNAUTHENTICATED", "UNAVAILABLE");
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K763: a node whose clock is ahead answers 401 to a valid token")
+    void oneWrongClockDoesNotExpireAValidToken() {
+        scripted.runUnchecked(() -> {
+            String secret = createExpiringToken(CLOCK_ERROR.dividedBy(2));
+            assertOutcomeOnAllNodes(secret, "accepted");
+
+            cluster.getNode("worker-0").getMachine().setWallClockOffset(CLOCK_ERROR.toMillis());
+            client.sleep(Duration.ofSeconds(20));
+
+            assertThat(verifySecret("worker-0", secret)).isIn("accepted", "UNAVAILABLE");
         });
     }
 
@@ -270,6 +295,14 @@ class TokenTest {
                 }
             }
         });
+    }
+
+    private String createExpiringToken(Duration lifetime) {
+        Instant expiryTime = Instant.ofEpochMilli(
+                        cluster.getNode("worker-1").getMachine().getProcess().getEpochMillis())
+                .plus(lifetime);
+        return callWorker(api -> api.createToken(new TokenRequest("a", TokenRole.QUERY, null, expiryTime), null))
+                .token();
     }
 
     private String createToken(String name, String key) {

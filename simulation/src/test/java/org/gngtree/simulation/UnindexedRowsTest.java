@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
@@ -25,6 +24,7 @@ import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.GroupBy;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterShape;
@@ -34,6 +34,7 @@ import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches with {@code include_unindexed} after each kind of change, without a retry, and compares the answers with the model's scan. */
 class UnindexedRowsTest {
@@ -265,16 +266,12 @@ class UnindexedRowsTest {
         ScriptedCluster scripted = createSmallCluster();
         Client caller = scripted.client;
         QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
-        LongConsumer generator = rowCount -> caller.callWithRetries(
-                "generate",
-                api -> api.generateDataset(
-                        DATASET, new GenerateRequest(rowCount, "duplicates", rowCount, 256, null), "key-" + rowCount));
         scripted.runUnchecked(() -> {
-            generator.accept(10);
+            generateRows(caller, 10);
             scripted.builds.awaitBuild(caller.callWithRetries(
                             "build", api -> api.submitBuild(DATASET, new BuildRequest(7L, null, 500), "first"))
                     .id());
-            generator.accept(15_000);
+            generateRows(caller, 15_000);
             assertThatThrownBy(() -> caller.callNode(caller.drawNode(), api -> api.runQuery(DATASET, query)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
                     .hasMessageMatching(
@@ -291,6 +288,38 @@ class UnindexedRowsTest {
                     .hasSize(2)
                     .allMatch(build -> build.seed() == 7 && build.leafSize() == 500);
         });
+    }
+
+    @Test
+    @ExpectedToFail("K609: the build that a query submits retires a version")
+    void queryRetiresNoVersion() {
+        ScriptedCluster scripted = createSmallCluster();
+        Client caller = scripted.client;
+        QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
+        scripted.runUnchecked(() -> {
+            generateRows(caller, 10);
+            scripted.builds.awaitBuild(caller.callWithRetries(
+                            "build", api -> api.submitBuild(DATASET, new BuildRequest(7L, null, 500), "first"))
+                    .id());
+            caller.callWithRetries("retention", api -> api.setRetention(DATASET, 1, null));
+            generateRows(caller, 15_000);
+
+            caller.tryWithRetries("query", ErrorCode.CONFLICT, api -> api.runQuery(DATASET, query));
+
+            assertThat(scripted.cluster
+                            .getCommittedCatalog()
+                            .requireDataset(DATASET)
+                            .versions())
+                    .map(Version::number)
+                    .contains(1L);
+        });
+    }
+
+    private static void generateRows(Client caller, long rowCount) {
+        caller.callWithRetries(
+                "generate",
+                api -> api.generateDataset(
+                        DATASET, new GenerateRequest(rowCount, "duplicates", rowCount, 256, null), "key-" + rowCount));
     }
 
     /** A token that may only query can send any number of such requests. */

@@ -12,6 +12,7 @@ import org.gngtree.api.QueryRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The filter, the attributes and the candidates of the query form. */
 class PrintFormIT extends DashboardFixture {
@@ -20,15 +21,16 @@ class PrintFormIT extends DashboardFixture {
 
     private static final String ODD_PERSON = "1152921504606846977";
     private static final String FILTER = "{\"person\": {\"in\": [" + EVEN_PERSON + ", " + ODD_PERSON + "]}}";
+    private static final String DATASET = """
+                {name: 'prints', dimension: 2, attribute_columns: [{name: 'person', type: 'integer'}],
+                 versions: [{version: 1, row_count: 10, tree_digest: 'f78450b9'}]}""";
 
     private Path printFile;
 
     @BeforeEach
     void openForm(@TempDir Path directory) throws IOException, InterruptedException {
         printFile = Files.writeString(directory.resolve("latent #1&2.csv"), "x,y\n0.5,1\n2,3\n");
-        api.setDatasets("""
-                {name: 'prints', dimension: 2, attribute_columns: [{name: 'person', type: 'integer'}],
-                 versions: [{version: 1, row_count: 10, tree_digest: 'f78450b9'}]}""");
+        api.setDatasets(DATASET);
         api.setReply("decodeVectors", "{vectors: [[0.5, 1], [2, 3]], messages: ['skipped 1 empty line']}");
         api.setReply(
                 "findCandidates",
@@ -57,6 +59,25 @@ class PrintFormIT extends DashboardFixture {
         assertThat(request.filter()).isEqualTo(Filter.fromJson(FILTER));
         assertThat(request.caseId()).isEqualTo("2027/14");
         browser.saveScreenshot("candidates");
+    }
+
+    @Test
+    @ExpectedToFail("K772: 'Group by' resets to the label after a visit to another dataset")
+    void keepsTheGroupColumnAfterAVisitToAnotherDataset() throws InterruptedException {
+        api.setDatasets(DATASET, ScriptedApi.formatDataset("textures", 2, 1));
+        refreshUntil("#datasets", "textures");
+        browser.runScript("""
+                const select = document.getElementById('group-columns');
+                select.value = 'person';
+                select.dispatchEvent(new Event('change', { bubbles: true }));""");
+
+        browser.clickElement("#datasets tr:nth-child(2) button");
+        browser.awaitText("#query-title", "textures");
+        browser.clickElement("#datasets tr:nth-child(1) button");
+        browser.awaitText("#query-title", "prints");
+
+        assertThat(browser.runScript("return document.getElementById('group-columns').value"))
+                .isEqualTo("person");
     }
 
     @Test

@@ -16,10 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The query form must search what it shows, and show an answer only beside the query that produced it. */
 class QueryFormIT extends DashboardFixture {
     private static final String HIT_IDS = "#answer td:first-child";
+    private static final String EDITED_DATASET = """
+            {name: 'prints', dimension: 2, revision: 2, row_count: 9,
+             versions: [{version: 1, row_count: 10, tree_digest: 'f78450b9'}]}""";
 
     @Test
     void followsTheLatestVersionAfterAClickOnIt() throws InterruptedException {
@@ -47,6 +51,38 @@ class QueryFormIT extends DashboardFixture {
         api.setReply("runQuery", formatAnswer(2, 8));
         searchVector("1 2", "from version 2");
         assertThat(browser.isVisible("#query-warning")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("K771: an answer stays unmarked after a deletion or correction")
+    void marksAnAnswerOnceItsRevisionIsOutdated() throws InterruptedException {
+        openForm();
+        api.setReply("runQuery", "{version: 1, revision: 1, ids: [7], squared_distances: [0.25]}");
+        searchVector("1 2", "from version 1");
+        api.setDatasets(EDITED_DATASET, formatDataset("textures", 2, 1));
+        refreshUntil("#datasets", "textures");
+
+        assertThat(browser.isVisible("#query-warning"))
+                .as("the answer has a warning")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("K771: the tree does not say that its counts include deleted rows")
+    void marksATreeThatCountsDeletedRows() throws InterruptedException {
+        api.setDatasets(EDITED_DATASET);
+        openForm();
+
+        assertThat(browser.listTexts("#tree-title, #tree-details")).anyMatch(text -> text.contains("deleted"));
+    }
+
+    @Test
+    @ExpectedToFail("K772: the summary says '1 hits'")
+    void usesTheSingularForOneHit() throws InterruptedException {
+        openForm();
+        searchVector("1 2", "from version 1");
+
+        assertThat(browser.listTexts("#answer").getFirst()).contains("1 hit from");
     }
 
     @Test

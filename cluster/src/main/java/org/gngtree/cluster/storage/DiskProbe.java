@@ -80,7 +80,7 @@ public final class DiskProbe {
         hasHungOperation = operation.isPresent();
     }
 
-    private void probeDisk() {
+    void probeDisk() {
         checkRunningOperations();
         CompletableFuture<Boolean> result = tasks.forkTask(this::tryWriteFiles);
         if (!tasks.awaitDone(result, TIMEOUT)) {
