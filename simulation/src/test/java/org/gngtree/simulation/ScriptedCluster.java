@@ -56,7 +56,13 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(NodeFactory nodeFactory, ClusterShape shape, int dimension) {
-        this(new EventLoop(Long.getLong("gngtree.scripted.seed", 1), null), nodeFactory, shape, dimension);
+        this(
+                new EventLoop(
+                        Long.getLong("gngtree.scripted.seed", 1),
+                        Boolean.getBoolean("gngtree.scripted.log") ? System.out::println : null),
+                nodeFactory,
+                shape,
+                dimension);
     }
 
     ScriptedCluster(EventLoop loop, NodeFactory nodeFactory, ClusterShape shape, int dimension) {
