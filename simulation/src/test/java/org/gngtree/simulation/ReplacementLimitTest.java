@@ -66,6 +66,27 @@ class ReplacementLimitTest {
         });
     }
 
+    /** The calls of the queries time out before the builders start to pull. */
+    @Test
+    void temporaryConnectionTimeoutsOfQueriesSortNoChunkAgain() {
+        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
+            long usualCount = countScratchFiles(() -> {});
+
+            assertThat(countScratchFiles(() -> {
+                        interruptWorkerConnections();
+                        cluster.getNetwork().delayCalls(_ -> true, "build.shard", Duration.ofSeconds(6));
+                        cluster.listNodes(SimulatedNode::isWorker).forEach(this::startQuery);
+                    }))
+                    .isLessThanOrEqualTo(usualCount * 3 / 2);
+        });
+    }
+
+    private void startQuery(SimulatedNode receiver) {
+        ScriptedCluster scripted = scenario.scripted;
+        scripted.client.startTask(
+                () -> scripted.queries.sendQuery(receiver, scripted.queries.createFullRadiusQuery(), false, 1));
+    }
+
     /** Runs a build from the chunks with {@code fault} after its pass, and returns the number of its sorted runs, which one core keeps in files. */
     private long countScratchFiles(Runnable fault) {
         AtomicBoolean hasPassEnded = new AtomicBoolean();

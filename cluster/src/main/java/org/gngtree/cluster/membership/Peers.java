@@ -29,7 +29,7 @@ public final class Peers implements NodeCaller {
     private final Scheduler scheduler;
     private final Rpc rpc;
     private final CatalogClient catalogClient;
-    private final Map<String, Long> failureNanoTimes = new ConcurrentHashMap<>();
+    private final Map<String, Failures> failuresByNode = new ConcurrentHashMap<>();
     private final Map<String, Long> replyNanoTimes = new ConcurrentHashMap<>();
 
     public Peers(Scheduler scheduler, Rpc rpc, CatalogClient catalogClient) {
@@ -75,7 +75,7 @@ public final class Peers implements NodeCaller {
     }
 
     private void recordReply(String node) {
-        failureNanoTimes.remove(node);
+        failuresByNode.remove(node);
         replyNanoTimes.put(node, scheduler.getNanoTime());
     }
 
@@ -102,15 +102,24 @@ public final class Peers implements NodeCaller {
         if (!Rpc.isUnreachable(error)) {
             return error;
         }
-        failureNanoTimes.put(node, scheduler.getNanoTime());
+        long nanoTime = scheduler.getNanoTime();
+        failuresByNode.merge(
+                node, new Failures(nanoTime, nanoTime), (old, _) -> new Failures(old.firstNanoTime, nanoTime));
         return new ApiException(error.getCode(), node + " at " + error.getMessage(), error.getCause());
     }
 
     /** Returns whether the leader has not heard from {@code node}, or a recent call could not reach it. */
     public boolean isSuspected(String node) {
-        Long failureNanoTime = failureNanoTimes.get(node);
+        return isSuspected(node, Duration.ZERO);
+    }
+
+    /** Like {@link #isSuspected(String)}, but failed calls count only once they span {@code minFailureDuration} without a reply. */
+    public boolean isSuspected(String node, Duration minFailureDuration) {
+        Failures failures = failuresByNode.get(node);
         return catalogClient.hasHeartbeatTimedOut(node)
-                || (failureNanoTime != null && scheduler.getNanoTime() - failureNanoTime < getSuspicionNanos());
+                || (failures != null
+                        && failures.lastNanoTime - failures.firstNanoTime >= minFailureDuration.toNanos()
+                        && scheduler.getNanoTime() - failures.lastNanoTime < getSuspicionNanos());
     }
 
     private long getSuspicionNanos() {
@@ -125,15 +134,20 @@ public final class Peers implements NodeCaller {
 
     /** Puts slow nodes after healthy ones and suspected nodes last, and keeps the order otherwise. */
     public List<String> orderByHealth(List<String> nodes) {
-        return orderNodes(nodes, catalogClient::isSlow);
+        return orderByHealth(nodes, Duration.ZERO);
     }
 
-    private List<String> orderNodes(List<String> nodes, Predicate<String> isSlow) {
+    /** Like {@link #orderByHealth(List)}, with the suspicion of {@link #isSuspected(String, Duration)}. */
+    public List<String> orderByHealth(List<String> nodes, Duration minFailureDuration) {
+        return orderNodes(nodes, catalogClient::isSlow, minFailureDuration);
+    }
+
+    private List<String> orderNodes(List<String> nodes, Predicate<String> isSlow, Duration minFailureDuration) {
         List<String> ordered = new ArrayList<>(nodes.size());
         int healthyCount = 0;
         int reachableCount = 0;
         for (String node : nodes) {
-            if (isSuspected(node)) {
+            if (isSuspected(node, minFailureDuration)) {
                 ordered.add(node);
             } else {
                 ordered.add(isSlow.test(node) ? reachableCount : healthyCount++, node);
@@ -146,7 +160,7 @@ public final class Peers implements NodeCaller {
     /** Like {@link #orderByHealth}, for the calls of queries, which avoid fewer slow nodes, and try starting nodes after all other reachable ones. */
     public List<String> orderForQueries(List<String> nodes) {
         NodeSpeeds speeds = catalogClient.getSpeeds();
-        List<String> ordered = orderNodes(nodes, speeds::isSlowForSearches);
+        List<String> ordered = orderNodes(nodes, speeds::isSlowForSearches, Duration.ZERO);
         if (speeds.hasStartingNodes()) {
             List<String> lastNodes = ordered.stream()
                     .filter(node -> speeds.isStarting(node) || isSuspected(node))
@@ -196,4 +210,7 @@ public final class Peers implements NodeCaller {
                 : " (down: " + String.join(", ", names.subList(0, namedCount))
                         + (names.size() > namedCount ? " and " + (names.size() - namedCount) + " more" : "") + ")";
     }
+
+    /** The times of the first and the last failed call since the last reply. */
+    private record Failures(long firstNanoTime, long lastNanoTime) {}
 }

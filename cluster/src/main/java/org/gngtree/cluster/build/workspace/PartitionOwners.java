@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build.workspace;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  * replica can recompute the state, so a lost or outdated set costs time only. Thread-safe.
  */
 public final class PartitionOwners {
+    /**
+     * A live owner keeps its partitions until calls to it have failed for this long, because a substitute sorts them again. It exceeds
+     * a connection timeout and the start of the retry. See journal/K860-suspected-owner.md.
+     */
+    private static final Duration MIN_FAILURE_DURATION = Duration.ofSeconds(8);
+
     private final NodeContext node;
     private final BuildInput input;
     private final SharedValues values;
@@ -67,8 +74,8 @@ public final class PartitionOwners {
                 return List.of(plan.getHolder(index));
             }
             int sliceIndex = plan.getChunkSliceIndex(index);
-            List<String> replicas =
-                    node.peers().orderByHealth(demoteReplacedHolders(plan, getChunkReplicas(sliceIndex)));
+            List<String> replicas = node.peers()
+                    .orderByHealth(demoteReplacedHolders(plan, getChunkReplicas(sliceIndex)), MIN_FAILURE_DURATION);
             return requireLiveReplica(sliceIndex, preferOwner(replicas, owners.get(index)));
         };
     }
@@ -139,7 +146,10 @@ public final class PartitionOwners {
     }
 
     private List<String> preferOwner(List<String> replicas, @Nullable String owner) {
-        if (owner == null || !replicas.contains(owner) || node.peers().isAvoided(owner)) {
+        if (owner == null
+                || !replicas.contains(owner)
+                || node.catalogClient().isSlow(owner)
+                || node.peers().isSuspected(owner, MIN_FAILURE_DURATION)) {
             return replicas;
         }
         List<String> ordered = new ArrayList<>(replicas);
