@@ -133,6 +133,11 @@ class LostChunkTest {
                 builder.getMachine().killProcess();
                 scripted.client.sleep(Duration.ofSeconds(10));
                 cluster.startNode(builder);
+                // The loss may be known already, and only the builder has the rows. Its process takes up to 1 s to
+                // start.
+                while (builder.findApi() == null) {
+                    scripted.client.sleep(Duration.ofMillis(1));
+                }
             }
             scripted.convergence.waitUntilResolved(
                     "loss-is-detected", () -> getClusterStatus().unavailableBlobCount() == 0 ? "it is unknown" : null);
