@@ -4,26 +4,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Rebuilds in a large cluster, after an import that adds a few rows to every shard. Every tree is compared with a local build. */
 class ReplyPrefetchTest implements ClusterListener {
     private static final int WORKER_COUNT = 10;
+    private static final String SHARD_METHOD = "build.shard";
     private static final String PULL_METHOD = "build.pull-shard";
     private static final String PREFETCH_METHOD = "build.pull-small-replies";
     private static final ClusterSettings SETTINGS = new ClusterSettings(
@@ -38,9 +53,12 @@ class ReplyPrefetchTest implements ClusterListener {
             Duration.ofHours(1));
 
     private final ScriptedCluster scripted = new ScriptedCluster(
-            NodeFactory.PRODUCTION,
+            this::startNode,
             new ClusterShape(1, WORKER_COUNT, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), SETTINGS));
     private final Map<String, Integer> callCountsBySource = new TreeMap<>();
+    private final Map<String, Set<ShardTask>> prefetchedTasksBySource = new TreeMap<>();
+    private final Set<ShardTask> runningTasks = new HashSet<>();
+    private final Set<ShardTask> finishedTasks = new HashSet<>();
     private int prefetchReplyCount;
     private int shardReplyCount;
 
@@ -55,7 +73,7 @@ class ReplyPrefetchTest implements ClusterListener {
             callCountsBySource.merge(target.getName(), 1, Integer::sum);
         } else if (method.equals(PREFETCH_METHOD)) {
             prefetchReplyCount++;
-        } else if (reply && method.equals("build.shard")) {
+        } else if (reply && method.equals(SHARD_METHOD)) {
             shardReplyCount++;
         }
     }
@@ -95,8 +113,10 @@ class ReplyPrefetchTest implements ClusterListener {
         });
     }
 
-    @Test
-    void shardsWithPrefetchedRowsOfALostHolderNeedNoReplacement() {
+    /** Once the holder counts as down, the builders request the rows of its chunks from other replicas. */
+    @ParameterizedTest(name = "the shards start after the heartbeat timeout: {0}")
+    @ValueSource(booleans = {false, true})
+    void shardsWithPrefetchedRowsOfALostHolderNeedNoReplacement(boolean isStartDelayed) {
         scripted.runScenario(() -> {
             long buildId = submitRebuild(3000);
             while (shardReplyCount < 3 * WORKER_COUNT) {
@@ -106,17 +126,25 @@ class ReplyPrefetchTest implements ClusterListener {
             Catalog catalog = scripted.cluster.getCommittedCatalog();
             Blob newChunk =
                     catalog.requireBlob(catalog.getInput(buildId).getLast().blobName());
-            scripted.cluster
-                    .getNode(newChunk.replicas().getFirst())
-                    .getMachine()
-                    .killProcess();
+            String holder = newChunk.replicas().getFirst();
+            scripted.cluster.getNode(holder).getMachine().killProcess();
+            finishedTasks.clear();
             scripted.cluster.getNetwork().delayCalls(_ -> true, "leader.report-holders", Duration.ofSeconds(8));
+            Runnable removeDelay = isStartDelayed
+                    ? scripted.cluster.getNetwork().delayCalls(_ -> true, SHARD_METHOD, Duration.ofSeconds(6))
+                    : () -> {};
 
-            scripted.client.sleep(Duration.ofSeconds(7));
+            scripted.client.sleep(Duration.ofSeconds(6));
+            removeDelay.run();
+            scripted.client.sleep(Duration.ofSeconds(1));
 
-            int earlyCount = shardReplyCount;
+            Set<ShardTask> prefetchedTasks = prefetchedTasksBySource.getOrDefault(holder, Set.of());
+            assertThat(runningTasks).isNotEmpty().doesNotContainAnyElementsOf(prefetchedTasks);
+            assertThat(finishedTasks)
+                    .filteredOn(prefetchedTasks::contains)
+                    .hasSizeGreaterThan(
+                            catalog.shardLayouts().get(buildId).builders().size() / 3);
             assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
-            assertThat(earlyCount).isGreaterThan(shardReplyCount * 5 / 6);
         });
     }
 
@@ -130,6 +158,57 @@ class ReplyPrefetchTest implements ClusterListener {
             assertThat(build.state()).isEqualTo(BuildState.COMMITTED);
             assertThat(build.elapsedSeconds()).isLessThan(180);
         });
+    }
+
+    private ClusterApi startNode(
+            NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
+        Transport transport = new Transport() {
+            @Override
+            public CompletableFuture<byte[]> sendRequest(
+                    String address, TrafficClass trafficClass, String method, byte[] request) {
+                CompletableFuture<byte[]> reply =
+                        runtime.transport().sendRequest(address, trafficClass, method, request);
+                switch (Rpc.removeDestination(method)) {
+                    case SHARD_METHOD -> recordShardCall(address, request, reply);
+                    case PREFETCH_METHOD ->
+                        reply.thenAccept(bytes -> recordPrefetch(descriptor.name(), address, request, bytes));
+                    default -> {}
+                }
+                return reply;
+            }
+
+            @Override
+            public void startListening(Handler handler) {
+                runtime.transport().startListening(handler);
+            }
+        };
+        return NodeFactory.PRODUCTION.startNode(
+                descriptor, settings, new NodeRuntime(runtime.scheduler(), transport, runtime.disk()), log);
+    }
+
+    private void recordShardCall(String builder, byte[] request, CompletableFuture<byte[]> reply) {
+        ShardTask task =
+                new ShardTask(builder, decodeMessage(request).get("treeNodeIds").toString());
+        runningTasks.add(task);
+        reply.whenComplete((_, _) -> runningTasks.remove(task));
+        reply.thenRun(() -> finishedTasks.add(task));
+    }
+
+    /** The reply has an empty element for a shard with too many rows, and none while {@code source} is sorting. */
+    private void recordPrefetch(String builder, String source, byte[] request, byte[] reply) {
+        JsonNode shards = decodeMessage(request).get("shards");
+        JsonNode messages = decodeMessage(reply);
+        for (int index = 0; messages.isArray() && index < messages.size(); index++) {
+            if (messages.get(index).binaryValue().length > 0) {
+                prefetchedTasksBySource
+                        .computeIfAbsent(source, _ -> new HashSet<>())
+                        .add(new ShardTask(builder, shards.get(index).toString()));
+            }
+        }
+    }
+
+    private static JsonNode decodeMessage(byte[] message) {
+        return Codec.createCbor(JsonNode.class).decoder().apply(message);
     }
 
     private String findBusiestSource() {
@@ -150,4 +229,7 @@ class ReplyPrefetchTest implements ClusterListener {
         shardReplyCount = 0;
         return scripted.builds.submitBuild(scripted.dataset, request);
     }
+
+    /** The shard with the subtrees {@code treeNodeIds} on one worker. */
+    private record ShardTask(String builder, String treeNodeIds) {}
 }
