@@ -194,6 +194,7 @@ public final class TaskDispatcher<R> {
         unfinishedCount = specs.size();
         runNanoTime = scheduler.getNanoTime();
         fillAllSlots();
+        checkRunnable();
         mailbox.runUntil(() -> unfinishedCount == 0, TICK_INTERVAL, () -> {
             checkActive.run();
             refreshWorkers();
@@ -220,6 +221,10 @@ public final class TaskDispatcher<R> {
         if (queues.getAvailableWorkers().isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
+        checkRunnable();
+    }
+
+    private void checkRunnable() {
         queues.findUnrunnableTask().ifPresent(task -> {
             throw createStallError(task);
         });

@@ -75,7 +75,10 @@ public final class Leadership {
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
         failureDetector.inheritSilences(node.catalogClient().getSilenceNanos());
-        this.speedTracker = new SpeedTracker(node.scheduler(), node.peers());
+        this.speedTracker = new SpeedTracker(
+                node.scheduler(),
+                node.peers(),
+                () -> Tasks.tryAction("Fetching the slow nodes", node.catalogClient()::readLatest));
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
         this.relayTree = new RelayTree(

@@ -23,6 +23,7 @@ public final class SpeedTracker {
 
     private final Scheduler scheduler;
     private final NodeCaller caller;
+    private final Runnable markListener;
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private final Set<String> startingNodes = new TreeSet<>();
     private final SlowSearchNodes searches = new SlowSearchNodes();
@@ -30,7 +31,9 @@ public final class SpeedTracker {
     private boolean isProbing;
     private long removalNanoTime;
 
-    public SpeedTracker(Scheduler scheduler, NodeCaller caller) {
+    /** {@code markListener} runs when a probe has marked a worker, so that the leader's builds need not wait for its next heartbeat. It may block. */
+    public SpeedTracker(Scheduler scheduler, NodeCaller caller, Runnable markListener) {
+        this.markListener = markListener;
         this.scheduler = scheduler;
         this.caller = caller;
         removalNanoTime = scheduler.getNanoTime();
@@ -105,6 +108,9 @@ public final class SpeedTracker {
                 LOG.debug("Probing {} failed: {}", target, error.getMessage());
             } finally {
                 recordProbe(target, isSlow);
+            }
+            if (isSlow && !request.wasSlow()) {
+                markListener.run();
             }
         });
     }

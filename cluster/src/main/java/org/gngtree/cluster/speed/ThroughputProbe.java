@@ -82,7 +82,9 @@ public final class ThroughputProbe {
                 MAX_FIRST_REPLY_WAIT);
         long startNanoTime = scheduler.getNanoTime();
         CompletableFuture<Usage> startUsage = caller.startCall(request.target, GET_USAGE, true);
-        CompletableFuture<ByteBuffer> transfer = caller.startCall(request.target, TRANSFER, createPayload());
+        // The delay of a congested link varies, so one timely round trip does not clear it.
+        CompletableFuture<ByteBuffer> transfer = caller.startCall(request.target, TRANSFER, createPayload())
+                .thenCompose(reply -> startUsage.handle((_, _) -> reply));
         long referenceDiskNanos =
                 caller.callNode(request.reference, TRANSFER, createPayload()).getLong();
         Duration slowDuration = tasks.getElapsed(startNanoTime).multipliedBy(thresholds.factor);
