@@ -1,5 +1,6 @@
 package org.gngtree.simulation.runtime;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.runtime.Scheduler;
 
@@ -16,6 +17,7 @@ public final class Machine {
     private long wallClockOffsetMillis;
     private CompletableFuture<Void> diskResponse = CompletableFuture.completedFuture(null);
     private int diskSlowdown = 1;
+    private CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
     private int searchSlowdown = 1;
     private int backgroundSlowdown = 1;
     private boolean isProcessorBusy;
@@ -80,9 +82,20 @@ public final class Machine {
         wallClockOffsetMillis = offsetMillis;
     }
 
-    /** Multiplies the duration of disk work and of fsync by {@code factor}. */
+    /** Multiplies the duration of disk work and of fsync by {@code factor}. A factor of 1 ends the slowed operations too. */
     public void setDiskSlowdown(int factor) {
         diskSlowdown = factor;
+        if (factor == 1) {
+            diskRecovery.complete(null);
+            diskRecovery = new CompletableFuture<>();
+        }
+    }
+
+    /** Returns the future that ends the delay of work of {@code workClass} that starts now, if a slow disk lengthens it. */
+    Optional<CompletableFuture<Void>> findDiskRecovery(Scheduler.WorkClass workClass) {
+        return diskSlowdown > 1 && (workClass == Scheduler.WorkClass.DISK || workClass == Scheduler.WorkClass.UPLOAD)
+                ? Optional.of(diskRecovery)
+                : Optional.empty();
     }
 
     /** Blocks all new disk work until the returned action runs. */
