@@ -28,7 +28,7 @@ final class PassDispatcher {
         this.runner = runner;
     }
 
-    /** Returns early if a batch cannot be run. The collection of the results then computes the missing ones, or reports the cause. */
+    /** Returns early if a batch cannot be run. The collection of the results then computes the missing ones, or reports the cause. Throws if the build has ended. */
     void dispatchBatches(Workspace workspace, BuildJob job, byte[] arguments) {
         List<Batch> batches = createBatches(workspace, job);
         Map<Integer, String> newOwners = new TreeMap<>();
@@ -59,7 +59,11 @@ final class PassDispatcher {
                 .toList();
         Tasks.tryAction(
                 "Dispatching " + task.getName(),
-                () -> dispatcher.runSpecs(specs, () -> workspace.getRowSources().checkCurrent(job.sourceGeneration())));
+                () -> dispatcher.runSpecs(specs, () -> {
+                    job.checkActive(node.getCatalog());
+                    workspace.getRowSources().checkCurrent(job.sourceGeneration());
+                }));
+        job.checkActive(node.getCatalog());
         workspace.getOwners().recordMoves(newOwners);
     }
 
