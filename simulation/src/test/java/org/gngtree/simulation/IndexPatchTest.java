@@ -20,8 +20,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.ImportedFile;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.build.publish.CodebookFile;
 import org.gngtree.cluster.build.publish.CodebookStore;
@@ -249,6 +251,17 @@ class IndexPatchTest {
     }
 
     @Test
+    void restoredVersionAnswersAfterOneLaterBuild() {
+        checkQueryAfterRestore(1);
+    }
+
+    @Test
+    @ExpectedToFail("K728: a retired version loses its index files and codebook files together, so its rebuild differs")
+    void restoredVersionAnswersAfterTwoLaterBuilds() {
+        checkQueryAfterRestore(2);
+    }
+
+    @Test
     void verificationListsLostCodebookFiles() {
         runWithVersion(() -> {
             buildNight();
@@ -331,11 +344,44 @@ class IndexPatchTest {
 
     private void runWithVersion(Runnable checks) {
         scripted.runScenario(() -> {
-            scripted.importer.uploadCorrelatedRows(ROW_COUNT / 70);
-            scripted.importer.uploadCorrelatedRows(ROW_COUNT);
+            importInitialRows();
             new DatasetClient(cluster, scripted.dataset).setRetention(1);
             buildVersion(ExecutionPlan.Codebooks.KEEP);
             checks.run();
+        });
+    }
+
+    private void importInitialRows() {
+        scripted.importer.uploadCorrelatedRows(ROW_COUNT / 70);
+        scripted.importer.uploadCorrelatedRows(ROW_COUNT);
+    }
+
+    /** Restores a catalog whose latest version has kept codebooks, with the default retention. */
+    private void checkQueryAfterRestore(int laterBuildCount) {
+        scripted.runUnchecked(() -> {
+            importInitialRows();
+            buildVersion(ExecutionPlan.Codebooks.KEEP);
+            buildNight();
+            scripted.client.callWithRetries("backup", ClusterApi::createBackup);
+            Runnable restoreLog = cluster.backUpLog();
+            IntStream.range(0, laterBuildCount).forEach(_ -> buildNight());
+            scripted.client.sleep(Duration.ofMinutes(3));
+
+            // A power loss of the workers would undo their deletions, which are not fsynced.
+            List<SimulatedNode> coordinators = cluster.listNodes(node -> !node.isWorker());
+            coordinators.forEach(node -> node.getMachine().cutPower());
+            restoreLog.run();
+            cluster.getLogGroup().forceRecovery();
+            coordinators.forEach(cluster::startNode);
+            scripted.adoptCluster();
+
+            QueryRequest query = scripted.queries.createFullQueries().getFirst();
+            scripted.convergence.runWithDeadline(
+                    "query",
+                    () -> assertThat(scripted.client
+                                    .callWithRetries("query", api -> api.runQuery(scripted.dataset.getName(), query))
+                                    .ids())
+                            .hasSize(ROW_COUNT / 70 + ROW_COUNT + ROW_COUNT / 200));
         });
     }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Item i has replicas on nodes i, i + 1 and i + 2, modulo 5. A reply lists the items that it covers. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -142,6 +143,30 @@ class ScatterTest {
         assertThat(scatter.collectReplies(List.of(7))).containsExactly(7);
         assertThat(scatter.collectReplies(List.of(7, 8))).containsExactlyInAnyOrder(7, 8);
         assertThatThrownBy(() -> scatter.collectReplies(List.of(7, 8, 9))).hasMessage("refused");
+    }
+
+    /** The first replicas reply only after the budget has denied a hedge, so the count does not depend on timing. */
+    @Test
+    @ExpectedToFail(
+            value = "K751: every overdue call is hedged without the budget, however many nodes are overdue",
+            withExceptions = AssertionError.class)
+    void overdueCallsOfMoreThanTwoNodesNeedTheBudget() {
+        CompletableFuture<Boolean> denial = new CompletableFuture<>();
+        AtomicInteger hedgeCount = new AtomicInteger();
+        Scatter<Integer, Integer> scatter = new Scatter<>(
+                (node, items) -> node.startsWith("first")
+                        ? denial.thenApply(_ -> items.getFirst())
+                        : CompletableFuture.completedFuture(items.getFirst()),
+                scheduler,
+                new HedgePolicy(POLICY.maxDelay(), 2, POLICY.maxDelay()),
+                item -> List.of("first-" + item, "second-" + item));
+        scatter.reportHedgesTo(hedgeCount::incrementAndGet).limitSubstitutes(() -> {
+            denial.complete(true);
+            return false;
+        });
+
+        assertThat(scatter.collectReplies(ITEMS)).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThat(hedgeCount).hasValueLessThanOrEqualTo(2);
     }
 
     @Test

@@ -1,0 +1,91 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.catalog.BuildSources;
+import org.gngtree.cluster.catalog.Command;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Counts the work of rebuilds whose tasks take as long as those of millions of rows. */
+class RebuildWorkTest {
+    private static final List<String> SLOW_WORKERS = List.of("worker-0", "worker-1");
+
+    @Test
+    @ExpectedToFail("K750: only its holder can read a row file, so a slow worker keeps its share of a rebuild's passes")
+    void workersWithAThirdOfTheSpeedGetAtMostHalfTheirPassTasks() {
+        Map<String, Integer> usualCounts = countPassTasks(1);
+        Map<String, Integer> slowCounts = countPassTasks(3);
+
+        assertThat(SLOW_WORKERS)
+                .allSatisfy(worker -> assertThat(2 * slowCounts.getOrDefault(worker, 0))
+                        .as("twice the pass tasks of %s", worker)
+                        .isLessThanOrEqualTo(usualCounts.get(worker)));
+    }
+
+    /** The workers are equal, and differ only in their row files and in the random durations of their tasks. */
+    @Test
+    @ExpectedToFail(
+            "K753: the predicted backlog of a healthy holder has its row files replaced by a scan of all chunks")
+    void rebuildsWithoutAFaultReplaceNoRowFile() {
+        RowFileScenario scenario = new RowFileScenario(2, 12);
+        SimulatedCluster cluster = scenario.scripted.cluster;
+        List<Integer> replacedShards = new ArrayList<>();
+        cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+                if (committed && command instanceof BuildSources.ReplaceRowFiles replacement) {
+                    replacedShards.addAll(replacement.shardIndexes());
+                }
+            }
+        });
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            cluster.getNodes().forEach(node -> node.getMachine().setBackgroundSlowdown(2000));
+            for (int buildIndex = 0; buildIndex < 20; buildIndex++) {
+                runRebuild(scenario);
+
+                assertThat(replacedShards)
+                        .as("replaced row files of rebuild %d", buildIndex)
+                        .isEmpty();
+            }
+        });
+    }
+
+    /** Returns the pass tasks of one rebuild by worker, if the work of {@link #SLOW_WORKERS} takes {@code slowdown} times as long. */
+    private static Map<String, Integer> countPassTasks(int slowdown) {
+        RowFileScenario scenario = new RowFileScenario(2, 8);
+        SimulatedCluster cluster = scenario.scripted.cluster;
+        Map<String, Integer> taskCounts = new TreeMap<>();
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            cluster.getNodes()
+                    .forEach(node -> node.getMachine()
+                            .setBackgroundSlowdown(200 * (SLOW_WORKERS.contains(node.getName()) ? slowdown : 1)));
+            cluster.addListener(new ClusterListener() {
+                @Override
+                public void observeMessage(
+                        SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                    if (reply && method.startsWith("build.run.")) {
+                        taskCounts.merge(source.getName(), 1, Integer::sum);
+                    }
+                }
+            });
+            runRebuild(scenario);
+        });
+        return taskCounts;
+    }
+
+    private static void runRebuild(RowFileScenario scenario) {
+        scenario.scripted.importer.uploadDistinctRows(30);
+        long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
+        assertThat(scenario.scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+    }
+}
