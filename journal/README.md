@@ -34,11 +34,13 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [earlier-performance](earlier-performance.md) | The targets and figures before 0.4.0 |
 | | [two-billion-rows](two-billion-rows.md) | The rebuild from row files on 36 and on 400 machines |
 | | [ten-million-rows-per-worker](ten-million-rows-per-worker.md) | 10 million rows per worker, on 66 and on 496 machines |
+| | [time-table-0.5.0](time-table-0.5.0.md) | Where the time of a night goes at 2 billion rows, and what starts K500 |
 | | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
 | | [id-gaps](id-gaps.md) | Runs of ids in chunk files, their repair, and a payload per row |
 | | [attribute-storage](attribute-storage.md) | Labels and attributes in one column file, and their cost in an import |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
+| | [standby-filters](standby-filters.md) | Making a partial box cheap on another replica |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
 | | [search-speed](search-speed.md) | Splitting hyperplanes, and reading candidates last |
 | | [batch-scan](batch-scan.md) | Shared codebooks, aligned tiles, mapped rows, and why 8 times Faiss was missed |
@@ -94,6 +96,8 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [zone-loss](zone-loss.md) | A zone lost during a night, and the floor of its cost |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
+| | [one-value-conversion](one-value-conversion.md) | Equal labels and attributes in every format and client |
+| | [file-state](file-state.md) | One state per imported file |
 | | [import-compatibility](import-compatibility.md) | Which files of release 0.3.0 stay refused |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
 | | [readers-execute-a-schema](readers-execute-a-schema.md) | Readers bind files to a schema instead of inferring one |
@@ -112,6 +116,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [dashboard-print-files](dashboard-print-files.md) | A route that decodes a print for the query form, and 64-bit integers in JavaScript |
 | | [contradictions](contradictions.md) | Which of two conflicting statements of the manual holds |
 | Testing | [simulation](simulation.md) | The deterministic simulation |
+| | [restore-simulation](restore-simulation.md) | Restores with edits and changed workers, against a model |
 | | [unreachable-input-timeouts](unreachable-input-timeouts.md) | A waiting build that gave no reason |
 | | [seed-dependent-tests](seed-dependent-tests.md) | Scripted tests that failed on other seeds |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
@@ -393,3 +398,73 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K500](K500-overload-after-a-loss.md): the loss of workers can overload the others and stall a rebuild
 - [K520](K520-removed-corrected-rows.md): removed rows return without their correction after a restore
 - [K550](K550-scan-during-compaction.md): a compaction fails a running filtered scan
+- [K601](K601-uncommitted-edits.md): `recover-deletions --apply` repeated edits that were never committed
+- [K604](K604-unnamed-label-column.md): the first import after an upgrade from 0.4.0 stored no labels
+- [K605](K605-cancelled-build-memory.md): two workers ran out of memory after a cancelled build
+- [K700](K700-overlapping-commits.md): two commits of one file name deleted each other's file
+- [K701](K701-replace-by-skipped-file.md): `--replace-by` deleted the rows of a skipped file
+- [K702](K702-frame-as-filter-operand.md): a data frame in a Python filter stood for its header
+- [K703](K703-missing-value-as-string.md): `NaN` and `NA` became a person, whose rows `--replace-by` deleted
+- [K704](K704-ignored-body.md): a route without a body ignored one, and deleted a dataset
+- [K705](K705-first-file-drops-attributes.md): one file without attributes dropped those of all later files
+- [K706](K706-build-drops-corrections.md): a build without column files dropped corrected attributes
+- [K707](K707-merged-correction.md): an import reverted the correction of a merged file
+- [K708](K708-s3-error-with-status-200.md): an S3 error document with status 200 counted as a success
+- [K709](K709-matrix-ignores-partition.md): a partition attribute of a matrix was stored as null
+- [K710](K710-dates-as-strings.md): zoned and non-ISO dates became strings
+- [K711](K711-values-depend-on-the-format.md): one table gave other values in CSV than in Parquet
+- [K712](K712-older-answer-after-newer.md): a client got an older version or attribute than it had seen
+- [K713](K713-export-integers-in-pandas.md): pandas merged large integers of an export
+- [K714](K714-advice-for-edited-files.md): an edited file could not be imported again, and the advice had no effect
+- [K715](K715-dictionary-as-one-row.md): Python stored a dictionary of columns as one row
+- [K716](K716-export-directory-sync.md): a power loss could drop a finished export
+- [K720](K720-unlisted-edit-files.md): a restore deleted every copy of the edit files that had moved
+- [K721](K721-edits-before-the-decision.md): deletions matched uncorrected values before `recover-deletions`
+- [K722](K722-masks-of-a-lost-history.md): workers kept the masks of a lost history
+- [K723](K723-late-workers.md): a decision covered deletions that only added workers knew
+- [K724](K724-row-ids-after-export.md): a dataset from a recovered cluster's export reused row ids
+- [K725](K725-backup-hold.md): the documented backup lost rows if a merge ran during the copy
+- [K726](K726-deleted-rows-in-orphans.md): deleted rows of a lost import counted as erased, and returned through `orphan export`
+- [K727](K727-lost-merged-chunk.md): the files of a lost merged chunk cannot be removed
+- [K729](K729-build-before-the-decision.md): a build that was acknowledged after a restore failed at `recover-deletions`
+- [K730](K730-deleted-rows-count-as-lost.md): builds failed for a lost chunk although only deleted rows were missing
+- [K731](K731-lost-edit-blocks-restoration.md): one lost edit file blocked the restoration of every chunk with id gaps
+- [K732](K732-split-chunk-loses-rows.md): a restore dropped the rows of a split chunk whose pieces were not seen
+- [K733](K733-worker-copies-undo-deletions.md): the documented restore served deleted rows unasked
+- [K734](K734-codebook-replacement.md): replacing one lost codebook file discarded the entry of a lost index file
+- [K740](K740-correction-memory.md): one correction of many rows ended every worker
+- [K741](K741-uneven-attributes.md): unevenly long attributes ended workers during a build
+- [K742](K742-decoder-memory.md): a query token ended a node with `decode-vectors`, and one JSON object did so in `load`
+- [K745](K745-corrections-stall-queries.md): a series of small corrections made unfiltered queries time out
+- [K746](K746-unindexed-attributes.md): unindexed rows with long attributes never stayed cached
+- [K747](K747-python-lost-reply.md): Python waited seven days for the lost reply of an export on the workers
+- [K749](K749-slow-compaction.md): with one slow disk, every compaction batch was aborted as an idle import
+- [K760](K760-late-body.md): a revoked token worked if its request's body arrived late
+- [K761](K761-lease-outlives-membership.md): deletions and revocations completed while a removed worker still served
+- [K766](K766-verify-during-compaction.md): `verify` called an intact version invalid during a compaction
+- [K767](K767-verify-all-files.md): `verify` omitted codebook files and released edit files
+- [K768](K768-search-of-retired-version.md): a running search got 503 when its version was retired
+- [K769](K769-overlapping-export-attempts.md): a repeated `export --on-workers` got 404, although the export was complete
+- [K805](K805-version-with-erased-file.md): a restored version whose removed file was erased stays listed and unreadable
+- [K830](K830-null-stored-as-value.md): Python stored a null vector as zeros, and a null label as another person's label
+- [K831](K831-client-keeps-old-authority.md): after a certificate rotation, a running Java client failed every call
+- [K832](K832-restart-exhausts-iterator.md): a restarted Python range search lost the values of its filter
+- [K833](K833-batch-ignores-filter-size.md): Python's `search` was refused with 413 for a legal filter
+- [K834](K834-dropped-filter.md): a repeated `filter` field, or an empty `--filter`, dropped the filter
+- [K835](K835-repeated-replacement-does-not-wait.md): a repeated `import --replace-by` succeeded while a node still served the replaced rows
+- [K836](K836-erased-path.md): once all rows of a file were erased or exported, its changed version restored them
+- [K837](K837-url-as-local-directory.md): an export to `s3a://bucket` went to a local directory
+- [K838](K838-ragged-lists.md): a vector of several lists was accepted with shifted axes
+- [K840](K840-merge-exhausts-heap.md): the merge of small files ended every worker
+- [K841](K841-late-export-part.md): a paused worker wrote a part of an old export into the next one
+- [K842](K842-unrestorable-export-part.md): an export succeeded with a part that no restore accepts
+- [K843](K843-lost-column-file.md): a build with a lost column file never ended
+- [K844](K844-lost-edit-file.md): one lost edit file stops the queries of a dataset
+- [K845](K845-replace-merged-files.md): an import that replaced thousands of merged files never committed
+- [K846](K846-lost-correction-blocks-erasure.md): after the loss of a correction's file, no erasure of its dataset completes
+- [K850](K850-tail-workers.md): `include_unindexed` failed while three workers with adjacent names were down
+- [K851](K851-edits-of-deleted-datasets.md): after a dataset's name was reused, its earlier deletions counted as complete and erased
+- [K852](K852-hedged-file-loads.md): one slow disk failed the queries that needed an edit file or an unindexed chunk
+- [K853](K853-token-after-pause.md): a worker that resumed from a pause refused a new token with 401
+- [K854](K854-cancelled-tail-build.md): `include_unindexed` told clients to wait for a cancelled build
+- [K855](K855-import-across-dataset-deletion.md): an import recreated a deleted dataset without the files that it had skipped
