@@ -129,9 +129,14 @@ class RequestReservationTest {
                 scenario.client.sleep(Duration.ofMillis(1));
             }
         });
-        scenario.client.sleep(CALL_DELAY.dividedBy(20));
+        // Other work also reserves memory, but only briefly.
+        long minBytes = Long.MAX_VALUE;
+        for (int sampleIndex = 0; sampleIndex < 10; sampleIndex++) {
+            scenario.client.sleep(CALL_DELAY.dividedBy(20));
+            minBytes = Math.min(minBytes, sumWorkingBytes());
+        }
 
-        assertThat(sumWorkingBytes() - idleBytes)
+        assertThat(minBytes - idleBytes)
                 .as("reserved bytes, compared with those of the pending calls of %s", method)
                 .isGreaterThanOrEqualTo(sentBytes.get());
     }
