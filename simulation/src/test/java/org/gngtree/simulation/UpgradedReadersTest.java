@@ -13,15 +13,17 @@ import org.gngtree.cluster.catalog.RowSchema;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** An open import that release 0.4.0 has left in the catalog commits no chunk that its readers may have misread. */
+/** An open import that release 0.4.0 or 0.5.0 has left in the catalog commits no chunk that its readers may have misread. */
 class UpgradedReadersTest {
     private final ScriptedCluster scripted = new ScriptedCluster();
+    private int earlierReaderVersion = 1;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void importOfFilesIsAbortedAtItsNextStep(boolean repeatsBegin) {
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void importOfFilesIsAbortedAtItsNextStep(int readerVersion, boolean repeatsBegin) {
+        earlierReaderVersion = readerVersion;
         scripted.runUnchecked(() -> {
             long importId = openEarlierImport("1.csv");
             if (repeatsBegin) {
@@ -48,7 +50,7 @@ class UpgradedReadersTest {
     }
 
     private long openEarlierImport(@Nullable String fileName) {
-        scripted.cluster.rewriteProposals(UpgradedReadersTest::downgradeCommand);
+        scripted.cluster.rewriteProposals(this::downgradeCommand);
         long importId = beginImport().id();
         scripted.client.runWithRetries("upload", api -> api.uploadChunk(importId, 0, fileName, new byte[Float.BYTES]));
         scripted.cluster.rewriteProposals(command -> command);
@@ -60,7 +62,7 @@ class UpgradedReadersTest {
                 "begin", api -> api.beginImport("prints", new ImportRequest(1, 1), "key"));
     }
 
-    private static Command downgradeCommand(Command command) {
+    private Command downgradeCommand(Command command) {
         Command action = command instanceof RequestCommands.ApplyRequest request ? request.action() : command;
         return action instanceof ImportCommands.BeginImport begin
                 ? new ImportCommands.BeginImport(
@@ -70,8 +72,7 @@ class UpgradedReadersTest {
                         begin.dimension(),
                         begin.maxChunkRowCount(),
                         begin.files(),
-                        new Import.Options(
-                                1, true, RowSchema.NONE, null, /* workerReaderVersion= */ 1, null, null, null))
+                        new Import.Options(1, true, RowSchema.NONE, null, earlierReaderVersion, null, null, null))
                 : command;
     }
 }

@@ -31,7 +31,7 @@ final class ResumableImport {
             Set.of(ErrorCode.INVALID_REQUEST, ErrorCode.CONFLICT, ErrorCode.REQUEST_TOO_LARGE);
 
     /** Raise this when a release reads any file differently, so that it resumes no import of an earlier release. */
-    private static final int READER_VERSION = 2;
+    private static final int READER_VERSION = 3;
 
     private final GngTreeClient client;
     private final Console console;

@@ -23,7 +23,7 @@ public record EditedFile(FileIdentity identity, long firstRowId) {
 
     /** For a file whose rows are all deleted. With {@code keepsPathDigest}, its path stays held like its contents. */
     EditedFile eraseName(boolean keepsPathDigest) {
-        if (identity.hasErasedName()) {
+        if (keepsPathDigest && identity.hasErasedName()) {
             return this;
         }
         return keepsPathDigest && !MergedFiles.isAnonymous(identity)

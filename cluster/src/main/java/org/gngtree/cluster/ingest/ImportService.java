@@ -24,6 +24,7 @@ import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Refusal;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.deletion.ReplacingImports;
 import org.gngtree.cluster.erasure.FileRegrouper;
 import org.gngtree.cluster.membership.CatalogClient;
@@ -43,9 +44,6 @@ public final class ImportService {
 
     /** Leaves a margin below the largest entry of the replicated log. */
     private static final int MAX_COMPRESSED_REQUEST_BYTES = 3 << 20;
-
-    /** Raise this when a release's workers read any file differently, so that it commits no chunk of earlier ones. */
-    private static final int WORKER_READER_VERSION = 2;
 
     private final NodeContext node;
     private final CatalogClient catalogClient;
@@ -135,7 +133,7 @@ public final class ImportService {
                 || stored.chunks().values().stream().anyMatch(chunk -> chunk.fileName() != null);
         if (stored.state() != Import.State.OPEN
                 || !hasFiles
-                || Objects.equals(stored.options().workerReaderVersion(), WORKER_READER_VERSION)) {
+                || Objects.equals(stored.options().workerReaderVersion(), getWorkerReaderVersion())) {
             return stored;
         }
         catalogClient.submitCommand(new ImportCommands.AbortImport(
@@ -285,7 +283,18 @@ public final class ImportService {
                 maxRowCount);
     }
 
-    private static Import.Options validateOptions(ImportRequest request) {
+    /**
+     * Raise this when a release's workers read any file differently, so that it commits no chunk of earlier ones. It follows the
+     * feature level, or the nodes of two releases would abort each other's imports.
+     */
+    private int getWorkerReaderVersion() {
+        // A lagging replica can have too low a level.
+        boolean hasLevel2 = catalogClient.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                || catalogClient.readLatest().resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+        return hasLevel2 ? 3 : 2;
+    }
+
+    private Import.Options validateOptions(ImportRequest request) {
         ImportLimits.validateList("column_names", request.columnNames());
         for (AttributeDefinition column : ImportLimits.validateList("attribute_columns", request.attributeColumns())) {
             Arguments.checkPresent("the name of each of attribute_columns", column.name());
@@ -299,7 +308,7 @@ public final class ImportService {
                         request.expectedRowCount(),
                         !Boolean.FALSE.equals(request.resumable()),
                         request.getSchema(),
-                        WORKER_READER_VERSION)
+                        getWorkerReaderVersion())
                 .withReplaceBy(request.replaceBy());
     }
 

@@ -1,0 +1,13 @@
+# K901: an import of 0.5.0 was resumed with the new readers
+
+**Found by** an independent model tester (upgrade), in the [new conversion of values](one-value-conversion.md). No release had it.
+
+**Symptom.** An interrupted import was repeated after the upgrade. Two of its 20 chunks had timestamps with a `Z`, and a deletion missed those rows.
+
+**Cause.** The readers had changed, but neither of the two reader versions was raised.
+
+**Fix.** The command's version is 3, so it opens a new import. The workers' version is 3 from feature level 2 on. Raising it at once was rejected, since nodes of the two releases would abort each other's imports.
+
+**Cost.** `finalize-upgrade` aborts the open imports of files. Below level 2, opening and committing an import each read the leader's catalog once more.
+
+**Test.** `UpgradedReadersTest.importOfFilesIsAbortedAtItsNextStep`, whose two new cases fail without the fix.
