@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.publish.RowFilePlan;
 import org.gngtree.cluster.build.workspace.BuildColumns;
 import org.gngtree.cluster.build.workspace.BuildJob;
@@ -31,6 +32,7 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.DiskSpace;
 import org.gngtree.cluster.storage.LostEdits;
 import org.gngtree.cluster.storage.ReplicaHealth;
+import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.rows.RowFileFormat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -215,10 +217,13 @@ public final class BuildQueue {
         int dimension = catalog.requireDataset(specification.dataset()).dimension();
         int replicaCount = services.replicator.getPlacement(catalog).getReplicaCount();
         long rowCount = specification.rowCount();
-        long requiredBytes =
-                BuildSizing.estimateDiskBytes(build.resolveTreeParameters(), rowCount, dimension, replicaCount)
-                        + RowFilePlan.fromExecutionPlan(specification.plan()).estimateDiskBytes(rowCount, dimension)
-                        + BuildColumns.fromCatalog(catalog, build).estimateEncodedBytes(rowCount) * (replicaCount + 1);
+        long copiedCellBytes = specification.plan().standbyFilter() == ExecutionPlan.StandbyFilter.EXACT_CELLS
+                ? CellFileWriter.estimateFileSize(rowCount, dimension)
+                : 0;
+        long requiredBytes = copiedCellBytes
+                + BuildSizing.estimateDiskBytes(build.resolveTreeParameters(), rowCount, dimension, replicaCount)
+                + RowFilePlan.fromExecutionPlan(specification.plan()).estimateDiskBytes(rowCount, dimension)
+                + BuildColumns.fromCatalog(catalog, build).estimateEncodedBytes(rowCount) * (replicaCount + 1);
         return space.getTotalBytes() >= requiredBytes
                 ? Optional.empty()
                 : Optional.of(
