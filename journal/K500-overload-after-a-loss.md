@@ -1,6 +1,6 @@
 # K500: the loss of workers can overload the others and stall a rebuild
 
-**Status.** Open. No answer was wrong, and the build committed after the load had stopped.
+**Status.** Its trigger, a partial box on another replica, is [fixed](#the-fix-of-its-trigger) in 0.6.0. A slow worker can still start the overload during a night. No answer was wrong.
 
 **Symptom.** On [66 one-core workers with 10M rows each](ten-million-rows-per-worker.md), three workers and the leader were killed during a night, under 15 queries a second. That is about a tenth of a
 worker's core without a fault. Within 25 s, queries saturated all workers. The night took 484 s, of which 138 came after the load had stopped. Measured once, at `275735ba` with two later fixes of the tail.
@@ -29,3 +29,37 @@ is not isolated and has no test. Without load, a rebuild survived the loss of 25
 **Sizing.** No safe load has been measured. A night on 66 workers without a loss finished at a third of the mean worker's core. With a loss of 5%, a tenth was too much, and on 496 workers 15% was too much without one.
 
 **Test.** `SubstituteCostTest.queryReadsNoChunkTwoMinutesAfterTheLossOfAWorker`. The simulation has no shared processor or page cache, so it cannot show the overload itself.
+
+## The fix of its trigger
+
+**Who found it.** A measurement on 30 separate workers isolated the trigger, and an independent model tester repeated it on one machine. With two workers dead and no build, the standard load's p99 was 0.4 s
+without its partial boxes, and 40 s with them.
+
+**Cause.** About 4% of the lost rows were candidates of a box with two bounded axes, and each was a cold read on another worker. That work then multiplied:
+
+1. A request for 32,768 rows was hedged after 150 ms, like one for 100, and its reads occupied the threads of cheap searches.
+2. A search that waited for rows for 1 s counted as stalled. It was hedged on the third replica, which loaded indexes and read the same rows, and other queries avoided the substitute.
+3. A hedge that had lost its race ran to its end.
+
+**Fix at every feature level.**
+
+- A measurement of over 8,192 rows is large. A node runs one such round per core at a time, on the bulk connections, and hedges it after 5 to 10 s. The chunks' holders serve it from a queue of its own, at the priority of batches.
+- A search that waits for a large measurement is progressing.
+- A smaller round's hedging delay grows with its rows.
+- When a request ends, its receiving node cancels the calls that still run, and a cancelled search starts no further round.
+
+**Fix from feature level 2.** The index bounds each code's error per axis. [standby-filters.md](standby-filters.md) has the options and all measurements: with two workers dead, the p99 fell from 82 s
+to 2.8 s by the bound alone, and to 0.8 s with the new index.
+
+**Cost.** A large measurement waits 5 s instead of 150 ms for a paused holder of chunks. That includes the large batches of a version without row files; their speed was not measured.
+The index has one more byte per row, and takes about 1.3 s more per 10M rows to write.
+
+**What remains.**
+
+- One of two nights with two workers dead still collapsed, behind a slow worker.
+- On an older index, a two-axis box over 20M lost rows can exceed the timeout of 30 s. Its client's retry then repeats the work, though within the same bound.
+- A relay does not cancel its lost hedges, because a cancellation would end all calls of the request on that worker.
+- Searches that wait for their round hold their memory, so a flood of such boxes could fill a pool (by reading; not tested).
+
+**Tests.** The three of `LargeMeasurementTest` fail without the bound: 480,000 remote rows instead of 160,000, 960,000 in flight instead of at most 49,152, and a lost hedge that goes on.
+`StandbyFilterTest` bounds a substitute's remote rows per box. The expected failure above remains, since a substitute still reads chunks.

@@ -65,10 +65,17 @@ public record ExecutionPlan(
         /** The index has one more byte per row, which bounds the error of its code on every input axis. */
         AXIS_ERRORS,
 
-        /** The second replica receives a copy of the builder's cell file. */
+        /**
+         * The second replica receives a copy of the builder's cell file. After the builder's loss, a box with two bounded axes took 0.3 s instead of
+         * 2.2. It is not the default, because a night sends twice the bytes and took about a fifth longer, and the third replica gains nothing. Use it where
+         * such boxes are frequent and the network is fast.
+         */
         EXACT_CELLS,
 
-        /** Only the Euclidean error of each code. */
+        /**
+         * Nothing but the codes. A build saves a byte and about 130 ns per row, but after a worker's loss, a box with few bounded axes can time out. Use it
+         * for a dataset without box queries.
+         */
         CODES
     }
 
