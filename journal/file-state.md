@@ -17,6 +17,8 @@ false and their advice had no effect ([K714](K714-advice-for-edited-files.md)).
 | `deleted` | Skipped | Refused |
 | `removed` | Appended | Appended |
 
+The command skips a file with the bytes of one without rows, whatever its options ([K891](K891-edited-file-blocks-directory.md)).
+
 Edit files keep the ids of their rows for as long as the dataset exists, so they tell which merged file an edit concerns. A command cannot read them,
 so the receiving node checks first. That is safe, because a file is split off before it is replaced or removed, and from then on the catalog records each of its edits.
 Only two facts must be stored, in `DatasetEdits.recordedStates`: that a removed file was only corrected, and that a file was corrected before its export.

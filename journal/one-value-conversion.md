@@ -16,7 +16,7 @@ and `_values.py` for Python. `date-cases.txt` and one table, which the tests of 
 | An integral number | An integer, without `.0` |
 | A float of 2^53 or more | Refused in every column, since two identifiers can have become equal |
 | A Boolean | `true` or `false` |
-| A timestamp at midnight in its own zone | That date |
+| A timestamp at midnight in its own zone | That date, unless it has a zone and the column holds strings ([K890](K890-midnight-in-string-column.md)) |
 | Another timestamp | Refused, except in a string column: there UTC with `Z` if it has a zone, and without `Z` otherwise |
 
 Text has no types. These spellings in a label or a string attribute are refused until `--parse-values` decides:
@@ -24,7 +24,7 @@ Text has no types. These spellings in a label or a string attribute are refused 
 | Source | Spellings |
 |---|---|
 | Unquoted cells, partition directories | `NA`, `NaN`, `nan`, `NULL`, `null`, `#N/A`, `True`, `TRUE`, `False`, `FALSE`, `123.0` and `123,0` |
-| String arrays of `.npz` and HDF5, which cannot hold a null | `nan`, `None`, `<NA>` and `NaT`, which `astype(str)` writes |
+| String arrays of `.npz` and HDF5, which cannot hold a null | `nan`, `None`, `<NA>` and `NaT`, and the Booleans and integers above, which `astype(str)` writes |
 
 ## Options
 

@@ -140,7 +140,7 @@ def test_timestamps_as_strings_equal_those_of_the_command(new_dataset, tmp_path)
     assert [list(new_dataset.get_attributes(row_id).values()) for row_id in range(6)] == 2 * [
         ["2020-01-01T13:05:00", "2020-01-01T12:05:00Z"],
         ["2020-01-01T13:05:00.12", "2020-01-01T12:05:00.120Z"],
-        ["2020-01-01", "2020-01-01"],
+        ["2020-01-01", "2019-12-31T23:00:00Z"],
     ]
 
 

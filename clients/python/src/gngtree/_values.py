@@ -47,6 +47,9 @@ def encode_value(value: object, describe_location: Callable[[], str], type_name:
     if scalar is None or (scalar == "" and type_name in ("integer", "date")):
         return None
     if type_name == "string":
+        # The date of a midnight with a zone would not sort among texts in UTC.
+        if isinstance(value, datetime.datetime) and value.utcoffset() is not None:
+            scalar = value
         return _format_timestamp(scalar) if isinstance(scalar, datetime.datetime) else str(scalar)
     try:
         if isinstance(scalar, datetime.datetime):

@@ -56,3 +56,11 @@ np.save("samples/values-matrix.npy", [[9.5]])
 np.savez("samples/values-matrix.npz", x=[[9.5]])
 with h5py.File("samples/values-matrix.hdf5", "w") as file:
     file["x"] = [[9.5]]
+
+np.savez(
+    "samples/values-text.npz", x=arrays["x"], key=arrays["key"].astype(str), flag=frame["flag"].to_numpy().astype(str)
+)
+pq.write_table(
+    pa.table({"x": [0.5], "day": pa.array([pd.Timestamp("2020-01-01 05:00Z")], pa.timestamp("us", "EST"))}),
+    "samples/values-short-zone.parquet",
+)

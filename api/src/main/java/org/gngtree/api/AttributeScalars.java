@@ -10,6 +10,8 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,7 +31,7 @@ public final class AttributeScalars {
 
     /** Returns null, or the {@link String}, {@link Long} or {@link LocalDate} that a column of {@code type} stores. */
     public static @Nullable Object convertValue(AttributeDefinition.Type type, @Nullable Object value) {
-        Object scalar = normalizeValue(value);
+        Object scalar = type == AttributeDefinition.Type.STRING ? normalizeStringValue(value) : normalizeValue(value);
         if (scalar == null) {
             return null;
         }
@@ -41,7 +43,7 @@ public final class AttributeScalars {
     }
 
     /**
-     * Applies the rules that hold for every column type. NaN is null, an integral number is an integer, a Boolean is its text,
+     * Applies the rules for a value whose column type is unknown. NaN is null, an integral number is an integer, a Boolean is its text,
      * and a timestamp at midnight in its own zone is that date. A fraction and any other timestamp keep their values.
      */
     public static @Nullable Object normalizeValue(@Nullable Object value) {
@@ -96,11 +98,14 @@ public final class AttributeScalars {
         return value == Math.rint(value) ? (Object) (long) value : number;
     }
 
-    /** A timestamp with a zone is written in UTC, so that the texts sort by time. */
+    /** A timestamp with a zone is written in UTC, also at midnight, so that the texts sort by time. */
+    private static @Nullable Object normalizeStringValue(@Nullable Object value) {
+        return value instanceof TemporalAccessor time && time.isSupported(ChronoField.INSTANT_SECONDS)
+                ? Instant.from(time).toString()
+                : normalizeValue(value);
+    }
+
     private static String formatText(Object scalar) {
-        if (scalar instanceof OffsetDateTime time) {
-            return time.toInstant().toString();
-        }
         return scalar instanceof LocalDateTime time
                 ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time)
                 : scalar.toString();

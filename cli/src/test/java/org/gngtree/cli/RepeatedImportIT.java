@@ -45,6 +45,47 @@ class RepeatedImportIT extends ImportFixture {
     }
 
     @Test
+    void repetitionThatKeepsTheTextOfParsedValuesIsRefused() throws IOException {
+        Path file = writeFile("1.csv", "x,country\n0.5,NA\n1.5,DE\n");
+        assertRowCount(runImport(file, "--attribute-column=country", "--parse-values=true"), 2);
+
+        runImport(file, "--parse-values=false").assertFailure("other labels or attributes");
+        assertRowCount(runImport(file), 2);
+    }
+
+    @Test
+    void partitionedFileWithAnErasedNameIsSkippedAfterAnAttributeWasAdded() throws IOException {
+        writeFile("day=1/part.csv", "x,person\n0.5,p1\n");
+        assertRowCount(runImport(directory, "--vector-column=x", "--attribute-column=person"), 1);
+        writeFile("day=2/part.csv", "x,person,finger\n1.5,p2,1\n");
+        assertRowCount(runImport(directory, "--attribute-column=finger"), 2);
+        runCommand("delete-rows", "--filter={\"person\":{\"eq\":\"p1\"}}").assertSuccess();
+        try (GngTreeClient client = createClient()) {
+            runCommand(
+                            "remove-file",
+                            "--id="
+                                    + client.listFileIdentities(dataset)
+                                            .getFirst()
+                                            .id())
+                    .assertSuccess();
+        }
+        writeFile("day=3/part.csv", "x,person,finger\n2.5,p3,1\n");
+
+        assertRowCount(runImport(directory), 2);
+    }
+
+    @Test
+    void unchangedFileWithoutRowsIsSkippedWhateverItsColumnChecksum() throws IOException {
+        writeFile("1.csv", "x,person\n0.5,NA\n");
+        writeFile("2.csv", "x,person\n1.5,p2\n");
+        assertRowCount(runImport(directory, "--attribute-column=person:string", "--parse-values=false"), 2);
+        runCommand("delete-rows", "--filter={\"person\":{\"eq\":\"NA\"}}").assertSuccess();
+        writeFile("3.csv", "x,person\n2.5,NA\n");
+
+        assertRowCount(runImport(directory, "--parse-values=true"), 2);
+    }
+
+    @Test
     void arrayWithoutRowsIsSkipped() throws IOException {
         writeFile("1.csv", "1.5,2.5\n");
         writeEmptyArray();

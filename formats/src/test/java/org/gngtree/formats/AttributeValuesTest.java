@@ -140,6 +140,39 @@ class AttributeValuesTest {
                 .containsExactly(ENROLLED);
     }
 
+    @Test
+    void stringColumnKeepsTheInstantOfAZonedMidnight() throws IOException {
+        assertThat(readAttributes(describeSample("values-times.parquet"), selectAttributes("visit.day:string")))
+                .containsExactly(List.of("2019-12-31T18:30:00Z"));
+    }
+
+    @Test
+    void parquetZoneCanHaveAShortName() throws IOException {
+        assertThat(readAttributes(describeSample("values-short-zone.parquet"), selectAttributes("day")))
+                .containsExactly(List.of(NEW_YEAR));
+    }
+
+    @Test
+    void stringArrayOfNumbersOrBooleansNeedsTheOption() throws IOException {
+        InputFile input = describeSample("values-text.npz");
+        ReadOptions options = selectAttributes("key:string", "flag");
+
+        assertThatThrownBy(() -> readAttributes(input, selectAttributes("flag")))
+                .hasMessageContainingAll("'True'", "--parse-values");
+        assertThat(readAttributes(input, setParsesValues(options, true)))
+                .containsExactly(Arrays.asList("1001", null, "7"), List.of("true", "false", "true"));
+        assertThat(readAttributes(input, setParsesValues(options, false)))
+                .containsExactly(List.of("1001.0", "nan", "7.0"), List.of("True", "False", "True"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1e-05", "0.0000001", "1.50"})
+    void jsonFractionKeepsItsSpelling(String text) throws IOException {
+        assertThat(readAttributes(
+                        writeText("a.jsonl", "{\"x\":0.5,\"key\":" + text + "}"), selectAttributes("key:string")))
+                .containsExactly(List.of(text));
+    }
+
     private static ReadOptions setParsesValues(ReadOptions options, boolean parsesValues) {
         return options.toBuilder().setParsesValues(parsesValues).build();
     }

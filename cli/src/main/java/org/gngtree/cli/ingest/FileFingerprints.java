@@ -31,12 +31,16 @@ final class FileFingerprints implements AutoCloseable {
 
     private final FutureTask<Map<InputFile, String>> digestTask;
     private final String optionsDigest;
+    private final boolean hasDefaultOptions;
 
     /** Starts to read all of {@code inputs}, or has the workers read them, while the command connects and inspects them. */
     FileFingerprints(ClusterApi client, FileImport.Settings settings, List<InputFile> inputs) {
         digestTask = new FutureTask<>(() -> digestInputs(client, settings, inputs));
         Thread.startVirtualThread(digestTask);
         optionsDigest = digestOptions(settings.readOptions());
+        // The digest does not tell --parse-values=false from an absent option.
+        hasDefaultOptions = optionsDigest.equals(digestOptions(ReadOptions.DEFAULT))
+                && settings.readOptions().parsesValues() == null;
     }
 
     private static Map<InputFile, String> digestInputs(
@@ -73,7 +77,7 @@ final class FileFingerprints implements AutoCloseable {
 
     /** Returns whether the command has no option that changes the rows or labels of a file. */
     boolean hasDefaultOptions() {
-        return optionsDigest.equals(digestOptions(ReadOptions.DEFAULT));
+        return hasDefaultOptions;
     }
 
     @Override

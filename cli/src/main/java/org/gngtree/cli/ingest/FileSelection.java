@@ -155,13 +155,14 @@ final class FileSelection {
         }
     }
 
-    /** Parses a file with held bytes only if the command may read it differently. */
+    /** Parses a file with held bytes only if the dataset has rows of it, and the command may read it differently. */
     private void matchBytes(InputFile input, boolean isOnlyInput) throws IOException {
         List<FileIdentity> candidates = knownFiles.listByBytes(input);
         if (candidates.isEmpty()) {
             return;
         }
-        Optional<FileIdentity> original = candidates.getFirst().removed()
+        // The record of a file without rows may lack its path, and have the checksums of corrected rows.
+        Optional<FileIdentity> original = !candidates.getFirst().resolveState().hasRows()
                 ? Optional.of(candidates.getFirst())
                 : candidates.stream()
                         .filter(known -> !known.removed() && hasSameReading(input, known))

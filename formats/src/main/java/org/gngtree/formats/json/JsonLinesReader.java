@@ -85,7 +85,24 @@ public final class JsonLinesReader extends RecordReader {
                 return new BigInteger(text);
             }
             double value = Double.parseDouble(text.replace("INF", "Infinity"));
-            return Double.isNaN(value) || value == Math.rint(value) ? (Number) value : new BigDecimal(text);
+            return Double.isNaN(value) || value == Math.rint(value) ? (Number) value : new WrittenFraction(text);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
+    /** A fraction whose string is its text in the file, as in CSV. {@link BigDecimal} would write 0.0000001 as 1E-7. */
+    private static final class WrittenFraction extends BigDecimal {
+        private static final long serialVersionUID = 1;
+
+        private final String text;
+
+        WrittenFraction(String text) {
+            super(text);
+            this.text = text;
         }
 
         @Override

@@ -33,7 +33,8 @@ final class ArrowTimeZones {
             bytes.position(bytes.getInt() == CONTINUATION_MARKER ? 2 * Integer.BYTES : Integer.BYTES);
             Schema schema = new Schema();
             Message.getRootAsMessage(bytes).header(schema);
-            return ZoneId.of(Objects.requireNonNullElse(findZoneName(schema.fieldsVector(), name), "Z"));
+            return ZoneId.of(
+                    Objects.requireNonNullElse(findZoneName(schema.fieldsVector(), name), "Z"), ZoneId.SHORT_IDS);
         } catch (DateTimeException exception) {
             throw new InvalidVectorFileException(
                     location, "column '" + name + "' has an unknown time zone: " + exception.getMessage());

@@ -21,7 +21,16 @@ public record AmbiguousText(String text, @Nullable String parsedValue) {
 
     /** Returns the scalar for an unquoted cell, or for the value of a partition directory. */
     public static @Nullable Object parseCell(String text, ReadOptions options) {
-        if (NULLS.contains(text)) {
+        return parseText(text, NULLS, options);
+    }
+
+    /** Returns the scalar for an element of a string array, which can hold nothing but text. */
+    public static @Nullable Object parseElement(String text, ReadOptions options) {
+        return parseText(text, ARRAY_NULLS, options);
+    }
+
+    private static @Nullable Object parseText(String text, Set<String> nullTexts, ReadOptions options) {
+        if (nullTexts.contains(text)) {
             return resolveText(text, null, options);
         } else if (BOOLEANS.contains(text)) {
             return resolveText(text, text.toLowerCase(Locale.ROOT), options);
@@ -29,11 +38,6 @@ public record AmbiguousText(String text, @Nullable String parsedValue) {
         return text.endsWith("0") && INTEGRAL_NUMBER.matcher(text).matches()
                 ? resolveText(text, text.substring(0, text.length() - 2), options)
                 : text;
-    }
-
-    /** Returns the scalar for an element of a string array, which cannot hold a null. */
-    public static @Nullable Object parseElement(String text, ReadOptions options) {
-        return ARRAY_NULLS.contains(text) ? resolveText(text, null, options) : text;
     }
 
     InvalidValueException createRefusal() {
