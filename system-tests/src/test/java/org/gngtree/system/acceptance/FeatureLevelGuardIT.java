@@ -16,6 +16,7 @@ import org.gngtree.api.Release;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.system.format.LevelListing;
 import org.gngtree.system.harness.Cli;
+import org.gngtree.system.harness.NextProgram;
 import org.gngtree.system.harness.TestDirectories;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,7 @@ class FeatureLevelGuardIT {
     @Test
     void formatsOfReleasedLevelsAreUnchanged() throws Exception {
         FeatureLevels levels = FeatureLevels.SUPPORTED;
-        LevelListing current = LevelListing.listProgram(levels.max(), listStoredFiles());
+        LevelListing current = LevelListing.listProgram(levels.max(), listStoredFiles(Cli.DEFAULT, levels.max()));
         if (Boolean.getBoolean("gngtree.levels.record")) {
             Files.createDirectories(LISTING_DIRECTORY);
             Files.write(getListingFile(levels.max()), current.lines());
@@ -49,10 +50,24 @@ class FeatureLevelGuardIT {
         }
     }
 
+    /** The listing of a higher level excuses changed files, so each lower level needs a cluster of its own. */
+    @Test
+    void filesOfLowerLevelsAreUnchanged() throws Exception {
+        for (int level = FeatureLevels.SUPPORTED.min(); level < FeatureLevels.SUPPORTED.max(); level++) {
+            Path program = NextProgram.buildProgramAtLevel(Path.of("target", "level-program"), level);
+
+            assertThat(listStoredFiles(Cli.DEFAULT.withProgram(program), level))
+                    .as("files of feature level %d", level)
+                    .containsExactlyInAnyOrderElementsOf(Files.readAllLines(getListingFile(level)).stream()
+                            .filter(line -> line.startsWith("file "))
+                            .toList());
+        }
+    }
+
     /** One worker with a fixed heap makes the shards, and thus all bytes, independent of the machine. */
-    private static List<String> listStoredFiles() throws Exception {
-        Path directory = TestDirectories.createRunDirectory("feature_level_guard");
-        Cli launcher = Cli.DEFAULT.withJavaOptions(
+    private static List<String> listStoredFiles(Cli program, int level) throws Exception {
+        Path directory = TestDirectories.createRunDirectory("feature_level_guard_" + level);
+        Cli launcher = program.withJavaOptions(
                 "-Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -Dgngtree.kernels=scalar");
         try (StartedCluster cluster = new StartedCluster(launcher, directory, 1)) {
             Cli cli = cluster.getCli();

@@ -31,8 +31,10 @@ public final class NextProgram {
     private static final List<Path> SOURCE_ROOTS =
             List.of(Path.of("../core/src/main/java"), Path.of("../cluster/src/main/java"));
 
+    private static final String SUPPORTED_LEVELS = "new FeatureLevels(INITIAL_LEVEL, LEVEL_2);";
+
     private static final List<Edit> EDITS = List.of(
-            new Edit("FeatureLevels", "new FeatureLevels(INITIAL_LEVEL, LEVEL_2);", "new FeatureLevels(1, 3);"),
+            new Edit("FeatureLevels", SUPPORTED_LEVELS, "new FeatureLevels(1, 3);"),
             new Edit(
                     "CatalogFormat",
                     "Map.of(FeatureLevels.INITIAL_LEVEL,",
@@ -78,6 +80,17 @@ public final class NextProgram {
 
     /** Writes a distribution to {@code directory}, and returns its {@code gngtree} script. */
     public static Path buildProgram(Path directory) throws IOException {
+        return buildProgram(directory, EDITS);
+    }
+
+    /** Like {@link #buildProgram(Path)}, for this program with no other change than that a new cluster starts at {@code level}. */
+    public static Path buildProgramAtLevel(Path directory, int level) throws IOException {
+        return buildProgram(
+                directory,
+                List.of(new Edit("FeatureLevels", SUPPORTED_LEVELS, "new FeatureLevels(1, " + level + ");")));
+    }
+
+    private static Path buildProgram(Path directory, List<Edit> edits) throws IOException {
         FileTrees.deleteTree(directory);
         Path distribution = Cli.DEFAULT.program().toRealPath().getParent().getParent();
         for (Path script : DurableFiles.listDirectory(distribution.resolve("bin"))) {
@@ -88,7 +101,7 @@ public final class NextProgram {
         }
         List<Path> jars = DurableFiles.listDirectory(distribution.resolve("lib"));
         Path classDirectory = Files.createDirectories(directory.resolve("classes"));
-        compileSources(writeEditedSources(directory.resolve("sources")), jars, classDirectory);
+        compileSources(writeEditedSources(directory.resolve("sources"), edits), jars, classDirectory);
         Files.writeString(createParent(classDirectory.resolve("org/gngtree/api/release.txt")), RELEASE);
         for (Path jar : jars) {
             Path target = createParent(directory.resolve("lib").resolve(jar.getFileName()));
@@ -102,14 +115,14 @@ public final class NextProgram {
         return directory.resolve("bin/gngtree");
     }
 
-    private static List<String> writeEditedSources(Path outputDirectory) throws IOException {
+    private static List<String> writeEditedSources(Path outputDirectory, List<Edit> edits) throws IOException {
         List<String> editedFiles = new ArrayList<>();
         Set<Edit> appliedEdits = new HashSet<>();
         for (Path root : SOURCE_ROOTS) {
             for (Path file : NodeDisk.listFiles(root)) {
                 String original = Files.readString(file);
                 String source = original;
-                for (Edit edit : EDITS) {
+                for (Edit edit : edits) {
                     if (file.getFileName().toString().matches(edit.classPattern() + "\\.java")
                             && source.contains(edit.target())) {
                         source = source.replace(edit.target(), edit.replacement());
@@ -122,7 +135,7 @@ public final class NextProgram {
                 }
             }
         }
-        assertThat(EDITS).as("edits whose target is in the sources").allMatch(appliedEdits::contains);
+        assertThat(edits).as("edits whose target is in the sources").allMatch(appliedEdits::contains);
         return editedFiles;
     }
 
