@@ -87,7 +87,7 @@ which scans its codes. Exact cells answer a two-axis box 8 times sooner, as long
 ## Wrong guesses, and options not built
 
 - **The byte was calculated to leave 7 times fewer candidates of a two-axis box.** On 4M rows it leaves about 3.6 times fewer on the substitutes: all workers compare 1,451 rows when they are up, and with one dead 8,018 instead of 25,823.
-  The calculation ignored the width of the box and of the decoded cells, and assumed equal errors on all axes. The processor time per box grows 2.1 times instead of 5.5 to 7.6.
+  The calculation ignored the width of the box and of the decoded cells, and assumed equal errors on all axes. The processor time per box grows 2.1 and 2.3 times in two runs, instead of 5.5 to 7.6. The second run compared 7,236 rows.
 - **The first three nights suggested that the byte costs more than copying cells.** Their scans of the chunks explain that order.
 - **Testing each candidate of the decoded cells against its code again** would remove the cells' slack: 1.3 times fewer rows, calculated. Not built.
 - **One ratio of the two errors per segment** needs no byte per row, but must cover the worst of 32,768 rows: about 0.6 instead of 0.35, calculated. Not built.
