@@ -35,6 +35,12 @@ final class TaskQueues {
     /** A backlog counts once the median holder is half done. Before, a stall of seconds looks like a slow worker. */
     private static final double MAX_BACKLOG_MEDIAN_END = 2;
 
+    /**
+     * Divided by the square root of the mean tasks that the median holder has finished, the backlog that chance can cause: one stall delays all
+     * running tasks of a holder. See journal/K863-backlog-by-chance.md.
+     */
+    private static final double BACKLOG_ERROR_FACTOR = 3.5;
+
     private final boolean allowsStealing;
     private final Map<String, WorkerState> workers = new TreeMap<>();
     private final Deque<Task> orphanedTasks = new ArrayDeque<>();
@@ -75,18 +81,20 @@ final class TaskQueues {
     void predictEnds(double meanTaskWeight) {
         List<WorkerState> sources =
                 workers.values().stream().filter(worker -> worker.load.isSource).toList();
-        if (sources.isEmpty()
-                || computeMedian(sources, HolderLoad::getFinishedWork) < MIN_FINISHED_TASK_COUNT * meanTaskWeight) {
+        double finishedTaskCount =
+                sources.isEmpty() ? 0 : computeMedian(sources, HolderLoad::getFinishedWork) / meanTaskWeight;
+        if (finishedTaskCount < MIN_FINISHED_TASK_COUNT) {
             return;
         }
+        double backlogError = BACKLOG_ERROR_FACTOR / Math.sqrt(finishedTaskCount);
         ToDoubleFunction<HolderLoad> predictor = load -> load.predictEnd(PRIOR_TASK_COUNT * meanTaskWeight);
         double medianEnd = computeMedian(sources, predictor);
         for (WorkerState worker : workers.values()) {
             double end = predictor.applyAsDouble(worker.load);
             worker.load.isLate = worker.load.isSource && end > LATE_END_RATIO * medianEnd;
-            worker.load.backlog = worker.load.isLate && medianEnd <= MAX_BACKLOG_MEDIAN_END
-                    ? RELIEVED_FRACTION * (end - 1) - (medianEnd - 1)
-                    : 0;
+            double backlog = RELIEVED_FRACTION * (end - 1) - (medianEnd - 1);
+            worker.load.backlog =
+                    worker.load.isLate && medianEnd <= MAX_BACKLOG_MEDIAN_END && backlog > backlogError ? backlog : 0;
             worker.load.isEarly = end <= medianEnd;
         }
         lateHolders = sources.stream().filter(worker -> worker.load.isLate).toList();
