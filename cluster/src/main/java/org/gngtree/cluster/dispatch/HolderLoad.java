@@ -11,6 +11,8 @@ final class HolderLoad {
     /** Whether the tasks read their input from the holder. Otherwise it is down or replaced, and exports cost it nothing. */
     boolean isSource;
 
+    boolean hasBeenSource;
+
     /** Whether the holder would end far later than most, or among the first half. Neither holds until that can be told. */
     boolean isLate;
 

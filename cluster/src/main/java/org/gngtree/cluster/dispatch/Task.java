@@ -24,6 +24,11 @@ final class Task {
         weight = spec.weight();
     }
 
+    /** Like {@link TaskSpec#isCostlyToMove}, but false once the holder is replaced, because all workers then fetch the input from others. */
+    boolean isCostlyToMove() {
+        return spec.isCostlyToMove() && (holder == null || holder.load.isSource || !holder.load.hasBeenSource);
+    }
+
     /** Returns whether an attempt on {@code worker} would be an export; see {@link HolderLoad}. */
     boolean isExportedTo(WorkerState worker) {
         return holder != null && !holder.equals(worker);

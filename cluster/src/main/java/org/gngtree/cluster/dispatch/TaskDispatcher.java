@@ -291,7 +291,7 @@ public final class TaskDispatcher<R> {
         for (Task task : List.copyOf(runningTasks)) {
             boolean isDuplicated = task.runningAttemptCount > 1;
             double elapsedNanos = getRelativeElapsedNanos(task);
-            long delayNanos = queues.isEmpty() && !task.spec.isCostlyToMove() ? tailDelayNanos : earlyDelayNanos;
+            long delayNanos = queues.isEmpty() && !task.isCostlyToMove() ? tailDelayNanos : earlyDelayNanos;
             // If two attempts are late, they probably wait for the same source.
             boolean isOverdue = elapsedNanos > (double) delayNanos * Math.max(1, task.runningAttemptCount);
             boolean isAllowed =

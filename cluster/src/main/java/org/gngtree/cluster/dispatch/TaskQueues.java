@@ -68,6 +68,7 @@ final class TaskQueues {
             boolean wasAvailable = worker.isAvailable;
             worker.isAvailable = slotCounts.containsKey(worker.name);
             worker.load.isSource = isSource.test(worker.name);
+            worker.load.hasBeenSource |= worker.load.isSource;
             if (!worker.isAvailable) {
                 orphanQueue(worker.name);
             } else if (!wasAvailable && worker.load.isSource) {
@@ -252,7 +253,7 @@ final class TaskQueues {
                 if (task.spec.isAllowedOn(worker.name)
                         && isWithinLimit(worker, task)
                         && (canStart || task.spec.preferredWorker() == null)
-                        && (victim.queue.size() > 1 || !task.spec.isCostlyToMove())) {
+                        && (victim.queue.size() > 1 || !task.isCostlyToMove())) {
                     victim.queue.remove(task);
                     return task;
                 }
