@@ -2,6 +2,7 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 import static org.gngtree.simulation.DeletionScenario.DIMENSION;
 
@@ -149,7 +150,14 @@ class LargeCorrectionTest {
             scenario.importFile("base.csv", 1, _ -> "old");
             scenario.buildVersion();
 
-            assertThatThrownBy(this::enlargeRows).hasMessageContaining("finalize-upgrade");
+            scenario.updatePerson("old", "middle", "l".repeat(1000));
+            Throwable refusal;
+            // The client abandons some attempts, and the catalog does not record the reason for a retry.
+            do {
+                refusal = catchThrowable(() -> scenario.updatePerson("middle", PERSON, null));
+                assertThat(refusal).isNotNull();
+            } while (String.valueOf(refusal.getMessage()).contains("the reply to an earlier attempt"));
+            assertThat(refusal).hasMessageContaining("finalize-upgrade");
 
             assertThat(scenario.updatePerson("middle", PERSON.substring(990), "l".repeat(1000))
                             .updatedRowCount())
