@@ -36,6 +36,10 @@ final class HolderLoad {
         finishedWork += (wasExported ? EXPORT_COST : 1) * task.weight;
     }
 
+    boolean isReplaced() {
+        return hasBeenSource && !isSource;
+    }
+
     double getFinishedWork() {
         return finishedWork;
     }

@@ -26,7 +26,7 @@ final class Task {
 
     /** Like {@link TaskSpec#isCostlyToMove}, but false once the holder is replaced, because all workers then fetch the input from others. */
     boolean isCostlyToMove() {
-        return spec.isCostlyToMove() && (holder == null || holder.load.isSource || !holder.load.hasBeenSource);
+        return spec.isCostlyToMove() && (holder == null || !holder.load.isReplaced());
     }
 
     /** Returns whether an attempt on {@code worker} would be an export; see {@link HolderLoad}. */

@@ -353,7 +353,9 @@ public final class TaskDispatcher<R> {
                 .filter(worker -> hasFreeSlot(worker)
                         && task.spec.isAllowedOn(worker.name)
                         && !task.triedWorkers.contains(worker.name))
-                .min(Comparator.<WorkerState>comparingInt(worker -> worker.runningAttemptCount)
+                // A replaced holder is often a straggler.
+                .min(Comparator.<WorkerState, Boolean>comparing(worker -> worker.load.isReplaced())
+                        .thenComparingInt(worker -> worker.runningAttemptCount)
                         .thenComparingLong(worker -> worker.startedWeight));
         target.ifPresent(worker -> startAttempt(worker, task));
         return target.isPresent();
