@@ -1,6 +1,6 @@
 # Simulation tests that depended on the random sequence
 
-Any change of the cluster shifts the simulator's random sequence, so a test that passes only on some seeds can fail after an unrelated commit. No case was a fault of the product.
+Any change of the cluster shifts the simulator's random sequence, so a test that passes only on some seeds can fail after an unrelated commit. None of the following cases was a fault of the product, unlike some of [a later sweep](#a-sweep-of-all-scripted-tests).
 
 **`WorkerLossTest`** allows 6 row calls per query after the loss of two workers. Every answer was exact on all seeds, but the count depends on the drawn rows and on the shards of that pair.
 
@@ -36,3 +36,30 @@ The import now begins within a millisecond of the last worker's join, and no cat
 
 **`SmallHeapTest`** bounded a scratch file at 12 bytes per row of its run. A file now also holds each row's tree node and the statistics of its partitions, by design, and the largest
 had 16,501 bytes against 16,384. The bound is 13 bytes per row, for the files of all passes, and the test asserts the rows per run directly.
+
+## A sweep of all scripted tests
+
+`-Dgngtree.scripted.seed=N` ran the whole scripted suite on seeds 2 and 3, and nine tenths of it on seed 4. Each failing test then ran on more seeds, and a failing seed with its log. This time five cases were faults of the product, all of which cost only time.
+
+| Test | Failed seeds before | After | Cause |
+|---|---|---|---|
+| `ReplacementLimitTest`, first build | 2 of 30 | 0 of 30 | [K860](K860-suspected-owner.md) |
+| `SlowWorkerTest`, slow link | 7 of 100 | **1 of 100** | [K861](K861-slow-link-passes-probe.md) |
+| `ScratchFilesTest`, cancellation | Seed 3 | 0 of 30 | [K862](K862-pass-of-a-cancelled-build.md) |
+| `BusyHolderTest` | 2 of 20 | **1 of 30** | [K863](K863-backlog-by-chance.md). On seed 13 a holder is replaced as *late* instead, which was not investigated |
+| `SuccessiveLossesTest`, stragglers | 6 of 13, and 2 of 7 in release 0.5.0 | **1 of 20** | [K864](K864-tasks-of-replaced-holders.md) |
+| `ReplyPrefetchTest`, lost holder | 8 of 30 | 0 of 30 | The test |
+| `LostChunkTest`, restarted builder | 1 of 30 | 0 of 30 | The test |
+| `LargeCorrectionTest`, refusal | Seed 4 | 0 of 12 | The test |
+| `SlowWorkerTest`, recovery | Seed 1 | 0 of 30 | The simulator |
+
+In release 0.5.0, `ReplyPrefetchTest` failed on 1 of 12 seeds and `ReplacementLimitTest` on none of 12. The other tests were not run there.
+
+**`ReplyPrefetchTest`** required five sixths of all shards to end before a lost holder was replaced. But the holder's own shards and those with many of its rows must wait, and the drawn rows make them 13 to 24 of about 135.
+The test now decodes the prefetched replies, and asserts that no shard with one waits. With those replies ignored for an avoided worker, 13 to 20 do.
+
+**`LostChunkTest`** could query 3 ms after the restart of the only worker with the rows, before its process ran. It now waits for the process, but not for readiness. Without the second fix of [K26](K26-drain-with-unknown-loss.md) it fails on four of four seeds.
+
+**`LargeCorrectionTest`** expected the reason of a refused edit, which the catalog deliberately does not record for a retry. It now sends a new request in that case.
+
+**The simulator** let a disk operation keep its drawn delay of up to 44 s after the disk had recovered, so the worker stopped its heartbeats. A recovery now ends these operations.
