@@ -24,7 +24,7 @@ Parquet stores zoned timestamps in UTC. The zone is read from the footer's Arrow
 - Requiring that all values have the form left a column of dates with one `unknown` a string, which that filter matches.
 - Refusing a column in which any value has the form would refuse versions such as `1.2.10` beside `1.2.3`.
 
-**Cost.** A first import of such a column needs `:string`, which Python now accepts too. Python infers `date` for date text, as the command does. A local timestamp in a
-string column no longer ends in `Z`. Two libraries add 230 kB. A string column that 0.5.0 inferred stays one.
+**Cost.** A first import of such a column needs `:string`, which Python now accepts too. Python infers `date` for date text, as the command does.
+Two libraries add 230 kB. A string column that 0.5.0 inferred stays one.
 
 **Tests.** `AttributeValuesTest`: `textIsADateOrIsRefusedUntilItIsDeclaredAString` with `date-cases.txt`, and `parquetTimestampIsJudgedInItsOwnZone`. `test_attributes.py` reads the same cases.

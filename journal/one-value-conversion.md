@@ -17,7 +17,7 @@ and `_values.py` for Python. `date-cases.txt` and one table, which the tests of 
 | A float of 2^53 or more | Refused in every column, since two identifiers can have become equal |
 | A Boolean | `true` or `false` |
 | A timestamp at midnight in its own zone | That date, unless it has a zone and the column holds strings ([K890](K890-midnight-in-string-column.md)) |
-| Another timestamp | Refused, except in a string column: there UTC with `Z` if it has a zone, and without `Z` otherwise |
+| Another timestamp | Refused, except in a string column: there UTC with `Z`, as in 0.5.0 ([K895](K895-local-timestamp-spelling.md)) |
 
 Text has no types. These spellings in a label or a string attribute are refused until `--parse-values` decides:
 

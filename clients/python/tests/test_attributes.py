@@ -138,8 +138,8 @@ def test_timestamps_as_strings_equal_those_of_the_command(new_dataset, tmp_path)
     run_gngtree("dataset", "import", new_dataset.name, tmp_path / "rows.parquet", "--allow-duplicates")
 
     assert [list(new_dataset.get_attributes(row_id).values()) for row_id in range(6)] == 2 * [
-        ["2020-01-01T13:05:00", "2020-01-01T12:05:00Z"],
-        ["2020-01-01T13:05:00.12", "2020-01-01T12:05:00.120Z"],
+        ["2020-01-01T13:05:00Z", "2020-01-01T12:05:00Z"],
+        ["2020-01-01T13:05:00.120Z", "2020-01-01T12:05:00.120Z"],
         ["2020-01-01", "2019-12-31T23:00:00Z"],
     ]
 

@@ -65,16 +65,14 @@ def encode_value(value: object, describe_location: Callable[[], str], type_name:
 
 
 def _format_timestamp(value: datetime.datetime) -> str:
-    """Returns the text of Java's formatters. A timestamp with a zone is written in UTC, so that the texts sort."""
+    """Returns the text of Java's Instant, which sorts by time. A timestamp without a zone counts as one in UTC."""
     has_zone = value.utcoffset() is not None
     time = value.astimezone(datetime.timezone.utc).replace(tzinfo=None) if has_zone else value
     text = time.isoformat(timespec="seconds")
     fraction = f"{time.microsecond * 1000 + getattr(time, 'nanosecond', 0):09}"
-    # Instant writes groups of three digits, and ISO_LOCAL_DATE_TIME no trailing zero.
-    fraction = (
-        fraction.removesuffix("000").removesuffix("000").removesuffix("000") if has_zone else fraction.rstrip("0")
-    )
-    return text + ("." + fraction if fraction else "") + ("Z" if has_zone else "")
+    # Instant writes groups of three digits.
+    fraction = fraction.removesuffix("000").removesuffix("000").removesuffix("000")
+    return text + ("." + fraction if fraction else "") + "Z"
 
 
 def _is_null(value: object) -> bool:

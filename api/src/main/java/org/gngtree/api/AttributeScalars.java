@@ -9,7 +9,6 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.util.UUID;
@@ -105,9 +104,10 @@ public final class AttributeScalars {
                 : normalizeValue(value);
     }
 
+    /** A timestamp without a zone is written as one in UTC, like those that release 0.5.0 has stored. */
     private static String formatText(Object scalar) {
         return scalar instanceof LocalDateTime time
-                ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time)
+                ? time.toInstant(ZoneOffset.UTC).toString()
                 : scalar.toString();
     }
 

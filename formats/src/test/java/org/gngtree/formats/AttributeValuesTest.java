@@ -131,7 +131,7 @@ class AttributeValuesTest {
         InputFile input = describeSample("values-times.parquet");
 
         assertThat(readAttributes(input, selectAttributes("visit.day", "evening:string", "noon:string")))
-                .containsExactly(List.of(NEW_YEAR), List.of("2020-01-02T00:00:00Z"), List.of("2020-01-01T12:00:00"));
+                .containsExactly(List.of(NEW_YEAR), List.of("2020-01-02T00:00:00Z"), List.of("2020-01-01T12:00:00Z"));
         for (String name : List.of("evening", "noon")) {
             assertThatThrownBy(() -> readAttributes(input, selectAttributes(name)))
                     .hasMessageContainingAll("not at midnight", name + ":string");
