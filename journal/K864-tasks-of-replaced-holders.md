@@ -6,11 +6,12 @@
 
 **Cause.** A shard counted as costly to move even after its holder's row files were replaced. No worker therefore took the last task of a straggler's queue, and while any task is queued, a running one is duplicated only after four times the usual delay.
 
-**Fix.** The tasks of a holder that was a source and is replaced count as cheap to move, and a duplicate goes to such a holder last. Without the latter, one of 20 seeds waited 490 s for its last shard.
+**Fix.** The tasks of a holder that was a source and is replaced count as cheap to move, and a duplicate goes to such a holder last.
 A first attempt changed only the delay of the duplicates, and left 7 of 20 seeds above the limit, because the queue was not empty.
 
-**Cost.** None was measured. A first build, which has no row files to read, is unchanged.
+**Cost.** The rare slow case below may stem from this change. A first build, which has no row files to read, is unchanged.
 
-**What remains.** The test still fails on 1 of 20 seeds. Seed 7 takes 592 s, which was not investigated. Each pull also still waits about 13 s for the replaced stragglers.
+**What remains.** The test still fails on 1 of 20 seeds. It takes 592 s, and its cause is unknown. None of 33 runs before the fix took over 133 s.
+The order of the duplicates was meant to cure it, when another seed waited that long for its last shard, but the rate stayed the same. Each pull also still waits about 13 s for the replaced stragglers.
 
 **Test.** `SuccessiveLossesTest.threeStragglersAfterALossCostUnderTwoMinutes`, unchanged.
