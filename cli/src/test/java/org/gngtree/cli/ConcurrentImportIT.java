@@ -3,7 +3,17 @@ package org.gngtree.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another command commits while a command's import is open, after the selection of its files. */
 class ConcurrentImportIT extends ImportFixture {
@@ -108,6 +119,51 @@ class ConcurrentImportIT extends ImportFixture {
                         .sum())
                 .isEqualTo(recreatesDataset ? 10 : 0);
         assertThat(findOpenImport(client)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("K855: a dataset that is deleted just before the commit gets the new files of a command that fails")
+    void failedImportLeavesNoRowsIfTheDatasetIsDeletedJustBeforeTheCommit() throws IOException {
+        runImport(writeFile("1.csv", formatRows(0, 100))).assertSuccess();
+        writeFile("2.csv", formatRows(100, 150));
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        proxy.createContext("/", exchange -> {
+            if (exchange.getRequestURI().getPath().endsWith("/commit")) {
+                client.deleteDataset(dataset, null);
+            }
+            forwardRequest(exchange);
+        });
+        proxy.start();
+        try {
+            String endpoint = "http://127.0.0.1:" + proxy.getAddress().getPort();
+            CommandResult.runInProcess("dataset", "import", dataset, directory, "--endpoint", endpoint)
+                    .assertFailure("was deleted during the import");
+        } finally {
+            proxy.stop(0);
+        }
+
+        assertThat(client.listDatasets()).map(DatasetStatus::name).doesNotContain(dataset);
+    }
+
+    private static void forwardRequest(HttpExchange exchange) throws IOException {
+        try (exchange;
+                HttpClient http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build()) {
+            HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(getEndpoint() + exchange.getRequestURI()))
+                    .method(
+                            exchange.getRequestMethod(),
+                            BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+            for (String name : List.of("Content-Type", "Idempotency-Key")) {
+                exchange.getRequestHeaders()
+                        .getOrDefault(name, List.of())
+                        .forEach(value -> request.header(name, value));
+            }
+            HttpResponse<byte[]> reply =
+                    http.sendAsync(request.build(), BodyHandlers.ofByteArray()).join();
+            exchange.sendResponseHeaders(reply.statusCode(), reply.body().length == 0 ? -1 : reply.body().length);
+            exchange.getResponseBody().write(reply.body());
+        }
     }
 
     private DatasetStatus importConcurrently(Path file, boolean skipsImported, Object... otherArguments)

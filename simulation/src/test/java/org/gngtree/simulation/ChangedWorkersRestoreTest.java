@@ -16,12 +16,15 @@ import org.gngtree.api.Filter;
 import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.SnapshotChunks;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a catalog after workers were added or replaced. No row or file is dropped because a worker or a file was not seen. */
 class ChangedWorkersRestoreTest {
@@ -29,7 +32,14 @@ class ChangedWorkersRestoreTest {
     private static final int MERGED_FILE_COUNT = 16;
     private static final int FILE_ROW_COUNT = 100;
 
-    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(3, 1));
+    private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(
+            (descriptor, settings, runtime, log) -> {
+                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
+                node.start();
+                return node.getApi();
+            },
+            ScriptedCluster.createShape(3, 1)));
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 
@@ -97,6 +107,13 @@ class ChangedWorkersRestoreTest {
             scenario.recoverDeletions(true);
             assertThat(listPersonIds("p3", "p4")).isEmpty();
         });
+    }
+
+    @Test
+    @ExpectedToFail("K723: at feature level 1, a decision covers an unseen edit file with a lower owner id")
+    void editFileOfALateWorkerNeedsAnotherDecisionAtFeatureLevel1() {
+        featureLevels = FeatureLevels.INITIAL;
+        editFileOfALateWorkerNeedsAnotherDecision();
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The deletion of a dataset and the reuse of its name neither complete nor erase its edits. */
 class DeletedDatasetEditsTest {
@@ -41,6 +42,14 @@ class DeletedDatasetEditsTest {
             scenario.cluster.startNode(worker);
             scenario.awaitErasure();
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K851: at feature level 1, the deletion of a dataset drops its unerased rows from the erasure status")
+    void rowsStayPendingAtFeatureLevel1() {
+        featureLevels = FeatureLevels.INITIAL;
+        rowsStayPendingUntilAStoppedWorkerHasDeletedThem(1);
     }
 
     @Test

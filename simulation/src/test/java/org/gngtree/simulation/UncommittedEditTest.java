@@ -20,10 +20,17 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A decision repeats exactly the edits that were committed, and accounts for the rows that the restored catalog lacks. */
 class UncommittedEditTest {
-    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
+    private final DeletionScenario scenario =
+            new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
+                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
+                node.start();
+                return node.getApi();
+            }));
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 
@@ -40,6 +47,13 @@ class UncommittedEditTest {
 
             scenario.checkPersons("p1", "p2");
         });
+    }
+
+    @Test
+    @ExpectedToFail("K601: at feature level 1, a decision repeats the deletion of an interrupted commit")
+    void interruptedReplacementDeletesNoRowAtFeatureLevel1() {
+        featureLevels = FeatureLevels.INITIAL;
+        interruptedReplacementDeletesNoRow(true);
     }
 
     @Test
@@ -87,31 +101,24 @@ class UncommittedEditTest {
     /** No holder records a commit there, but the backup shows that the request has aborted its attempt. */
     @Test
     void refusedReplacementDeletesNoRowAtTheInitialFeatureLevel() {
-        DeletionScenario initial = new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
-            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, FeatureLevels.INITIAL);
-            node.start();
-            return node.getApi();
-        }));
-        initial.runWithVersion(() -> {
-            long importId = initial.uploadFile("enrolment", 50, 1, "person");
-            assertThat(initial.client.tryWithRetries(
-                            "commit", ErrorCode.CONFLICT, api -> api.commitImport(importId, 2)))
+        featureLevels = FeatureLevels.INITIAL;
+        scenario.runWithVersion(() -> {
+            long importId = scenario.uploadFile("enrolment", 50, 1, "person");
+            assertThat(client.tryWithRetries("commit", ErrorCode.CONFLICT, api -> api.commitImport(importId, 2)))
                     .isEmpty();
-            SimulatedNode holder = initial.cluster
-                    .listNodes(node -> holdsEditFile(node, importId))
-                    .getFirst();
+            SimulatedNode holder =
+                    cluster.listNodes(node -> holdsEditFile(node, importId)).getFirst();
             holder.getMachine().cutPower();
-            initial.client.sleep(Duration.ofSeconds(10));
+            client.sleep(Duration.ofSeconds(10));
             assertThat(holdsEditFile(holder, importId)).isTrue();
-            Runnable restoreLog = initial.cluster.backUpLog();
-            initial.deletePersons("p2");
-            initial.forceRecovery(restoreLog, List.of());
+            Runnable restoreLog = cluster.backUpLog();
+            scenario.deletePersons("p2");
+            scenario.forceRecovery(restoreLog, List.of());
 
-            initial.recoverDeletions(true);
+            scenario.recoverDeletions(true);
 
-            assertThat(initial.cluster.getCommittedCatalog().resolveFeatureLevel())
-                    .isEqualTo(FeatureLevels.INITIAL_LEVEL);
-            initial.checkPersons("p1", "p2");
+            assertThat(cluster.getCommittedCatalog().resolveFeatureLevel()).isEqualTo(FeatureLevels.INITIAL_LEVEL);
+            scenario.checkPersons("p1", "p2");
         });
     }
 

@@ -26,6 +26,9 @@ import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.NodeFactory;
@@ -315,6 +318,38 @@ class UnindexedRowsTest {
         });
     }
 
+    /** Each dataset is below the capacity of 18 MiB, and the three workers cache 24 MiB together. */
+    @Test
+    @ExpectedToFail("K810: the unindexed rows of two datasets evict each other, and no build is submitted")
+    void unindexedRowsOfTwoDatasetsStayCachedOrAreIndexed() {
+        List<MemoryBudget> budgets = new ArrayList<>();
+        ScriptedCluster scripted = createSmallCluster((descriptor, settings, runtime, log) -> {
+            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, FeatureLevels.SUPPORTED);
+            budgets.add(node.getMemoryBudget());
+            node.start();
+            return node.getApi();
+        });
+        Client caller = scripted.client;
+        QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
+        scripted.runUnchecked(() -> {
+            List<Long> cachedBytes = new ArrayList<>();
+            for (String dataset : List.of("first", "second")) {
+                GenerateRequest request = new GenerateRequest(12_000L, "duplicates", 1L, 256, null);
+                caller.callWithRetries("generate", api -> api.generateDataset(dataset, request, dataset));
+                caller.tryWithRetries("query", ErrorCode.CONFLICT, api -> api.runQuery(dataset, query));
+                cachedBytes.add(budgets.stream()
+                        .flatMap(budget -> budget.listUsage().stream())
+                        .filter(usage -> usage.poolName().equals("tail_cache"))
+                        .mapToLong(MemoryBudget.Usage::reservedBytes)
+                        .sum());
+            }
+
+            if (scripted.builds.listBuilds().isEmpty()) {
+                assertThat(cachedBytes.getLast()).isEqualTo(2 * cachedBytes.getFirst());
+            }
+        });
+    }
+
     private static void generateRows(Client caller, long rowCount) {
         caller.callWithRetries(
                 "generate",
@@ -352,9 +387,13 @@ class UnindexedRowsTest {
 
     /** Three workers with subtrees of 4 MiB hold 18 MiB of unindexed rows. */
     private static ScriptedCluster createSmallCluster() {
+        return createSmallCluster(NodeFactory.PRODUCTION);
+    }
+
+    private static ScriptedCluster createSmallCluster(NodeFactory nodeFactory) {
         ClusterSettings settings = ClusterSettings.createDefault(List.of("coordinator-0"), 3, 64 << 20);
         return new ScriptedCluster(
-                NodeFactory.PRODUCTION,
+                nodeFactory,
                 new ClusterShape(1, 3, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings));
     }
 

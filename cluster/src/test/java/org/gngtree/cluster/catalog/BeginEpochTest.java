@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The row ids after a recovery, in ranges of 10^11. An export can bring a dataset of any range into a cluster. */
 class BeginEpochTest {
@@ -23,6 +25,18 @@ class BeginEpochTest {
         "1, 0, 1, 1, 1"
     })
     void eachEpochGivesADatasetANewRange(int level, long oldEpoch, long newEpoch, long oldRange, long expectedRange) {
+        assertThat(computeNextRowId(level, oldEpoch, newEpoch, oldRange))
+                .isEqualTo(expectedRange * RANGE_ID_COUNT + (level < FeatureLevels.LEVEL_2 ? 10 : 0));
+    }
+
+    @Test
+    @ExpectedToFail("K724: at feature level 1, a dataset in the range of the new epoch reuses its lost row ids")
+    void datasetFromAnExportGetsANewRangeAtFeatureLevel1() {
+        assertThat(computeNextRowId(1, 0, 1, 1)).isGreaterThanOrEqualTo(2 * RANGE_ID_COUNT);
+    }
+
+    /** Returns the next row id, after the recovery, of a dataset that has used 10 ids of {@code oldRange}. */
+    private static long computeNextRowId(int level, long oldEpoch, long newEpoch, long oldRange) {
         CatalogEditor editor = new CatalogEditor(Catalog.EMPTY, 1, true);
         editor.setFeatureLevel(level);
         editor.setEpochStart(new BeginEpoch(oldEpoch, List.of(), null));
@@ -32,7 +46,6 @@ class BeginEpochTest {
 
         new BeginEpoch(newEpoch, List.of(), null).applyTo(recovery);
 
-        assertThat(recovery.requireChangedDataset("d").input().nextRowId())
-                .isEqualTo(expectedRange * RANGE_ID_COUNT + (level < FeatureLevels.LEVEL_2 ? 10 : 0));
+        return recovery.requireChangedDataset("d").input().nextRowId();
     }
 }
