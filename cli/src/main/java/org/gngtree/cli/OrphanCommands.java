@@ -71,10 +71,13 @@ final class OrphanCommands {
         }
     }
 
-    /** An orphaned chunk records neither its dataset nor its ids, so no edit can be applied to it. */
+    /**
+     * An imported chunk records neither its dataset nor its ids, so no edit can be applied to it. The order of the owner ids rules out no edit,
+     * because a compaction, a merge or a split gives old rows a new owner.
+     */
     private static void checkNoEditedRows(GngTreeClient client, OrphanList orphans, long ownerId) {
         Optional<String> source = orphans.files().stream()
-                .filter(file -> file.kind().equals("edit") && file.ownerId() > ownerId)
+                .filter(file -> file.kind().equals("edit"))
                 .findFirst()
                 .map(file -> "the lost edit " + file.ownerId())
                 .or(() -> client.listDatasets().stream()

@@ -89,6 +89,41 @@ class OrphanCommandsIT {
                 .isEqualTo(1);
     }
 
+    /** The first deletion is erased at once. The version still has the row of the second, so the rewritten chunk keeps it. */
+    @Test
+    @Timeout(300)
+    void compactedChunkWithDeletedRowsIsNotExported() throws Exception {
+        Path backup = directory.resolve("catalog.backup");
+        runClusterCommand("start", "--coordinators=1", "--workers=1");
+        runApiCommand("backup", backup).assertSuccess();
+        importFiles(Files.writeString(directory.resolve("lost.jsonl"), """
+                {"vector":[1,2],"label":"a"}
+                {"vector":[3,4],"label":"b"}
+                {"vector":[5,6],"label":"c"}
+                """));
+        for (String label : List.of("a", "b")) {
+            runApiCommand("build", "submit", "prints", "--wait").assertSuccess();
+            runApiCommand("dataset", "delete-rows", "prints", "--filter", "{\"label\":{\"eq\":\"" + label + "\"}}")
+                    .assertSuccess();
+        }
+        runApiCommand("build", "submit", "prints", "--wait").assertSuccess();
+        while (runApiCommand("dataset", "erasure-status", "prints")
+                        .parseJson()
+                        .get("compacting_row_count")
+                        .asLong()
+                > 0) {
+            Thread.sleep(Duration.ofMillis(100));
+        }
+        restoreBackup(backup);
+
+        assertThat(awaitCompleteList().get("owners"))
+                .filteredOn(owner -> owner.get("kinds").toString().contains("chunk"))
+                .last()
+                .satisfies(owner -> runApiCommand(
+                                "orphan", "export", owner.get("id").asLong(), "--output", directory.resolve("lost"))
+                        .assertFailure("may hold rows that the lost edit"));
+    }
+
     private void restoreBackup(Path backup) throws Exception {
         var steps = new RecoverySteps(Launcher.create(directory), directory.resolve("cluster"));
         runClusterCommand("stop");
