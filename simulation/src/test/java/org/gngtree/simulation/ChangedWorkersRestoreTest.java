@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Filter;
 import org.gngtree.api.UpdateRequest;
@@ -225,6 +226,38 @@ class ChangedWorkersRestoreTest {
             scenario.forceRecovery(restoreLog, List.of());
 
             assertThatThrownBy(() -> scenario.recoverDeletions(true)).hasMessageContaining("lack the ids 400 to 499");
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K520: a copy of a lost chunk that appears after the decision has the old values")
+    void lateCopyOfARemovedChunkDoesNotReturnItsOldValues() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 1, _ -> "other");
+            scenario.importFile("removed.csv", 1, _ -> "misspelled");
+            Runnable restoreLog = cluster.backUpLog();
+            Chunk chunk = scenario.listChunks().getLast();
+            List<String> addedWorkers = addWorkers(1);
+            chunk.listBlobNames().forEach(name -> copyFile(name, addedWorkers));
+            scenario.updatePerson("misspelled", "erased person", null);
+            scenario.removeFile(2);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "erasure",
+                    () -> scenario.findFiles(List.of("erased person", "misspelled")).stream()
+                            .filter(path -> !path.startsWith(addedWorkers.getFirst() + "/"))
+                            .findFirst()
+                            .orElse(null));
+            scenario.stopNodesCleanly();
+            scenario.forceRecovery(restoreLog, addedWorkers);
+            scenario.recoverDeletions(true);
+
+            startLateWorker(addedWorkers.getFirst());
+            client.sleep(Duration.ofMinutes(1));
+
+            assertThatThrownBy(() ->
+                            client.callNode(cluster.getNode("worker-0"), api -> api.getRow(DATASET, chunk.firstId())))
+                    .as("the read of a row whose corrected values are erased")
+                    .isInstanceOf(ApiException.class);
         });
     }
 

@@ -491,6 +491,15 @@ final class DeletionScenario {
         cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(name));
     }
 
+    /** Stops all nodes so that no deleted file returns, as it can after a power loss. */
+    void stopNodesCleanly() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            var files = node.getMachine().getDisk().copyFiles();
+            node.getMachine().cutPower();
+            node.getMachine().getDisk().replaceFiles(files);
+        }
+    }
+
     void forceRecovery(Runnable restoreLog, List<String> absentWorkers) {
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
         restoreLog.run();

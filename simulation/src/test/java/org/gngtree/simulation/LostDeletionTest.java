@@ -421,44 +421,6 @@ class LostDeletionTest {
     }
 
     @Test
-    @ExpectedToFail("K520: a copy of a lost chunk that appears after the decision has the old values")
-    void lateCopyOfARemovedChunkDoesNotReturnItsOldValues() {
-        scenario.scripted.runUnchecked(() -> {
-            scenario.importFile("kept.csv", 1, _ -> "other");
-            scenario.importFile("removed.csv", 1, _ -> "misspelled");
-            scenario.setRetention(1);
-            scenario.buildVersion();
-            Runnable restoreLog = cluster.backUpLog();
-            Chunk chunk = scenario.listChunks().getLast();
-            SimulatedNode lateWorker = scenario.scripted
-                    .listHolders(cluster.getCommittedCatalog().requireBlob(chunk.labelBlobName()))
-                    .getFirst();
-            lateWorker.getMachine().cutPower();
-            scenario.updatePerson("misspelled", CORRECTED_PERSON, null);
-            scenario.removeFile(2);
-            scenario.buildVersion();
-            scenario.scripted.convergence.waitUntilResolved(
-                    "erasure",
-                    () -> scenario.findFiles(List.of(CORRECTED_PERSON, "misspelled")).stream()
-                            .filter(path -> !path.startsWith(lateWorker.getName() + "/"))
-                            .findFirst()
-                            .orElse(null));
-            scenario.forceRecovery(restoreLog, List.of(lateWorker.getName()));
-            scenario.scripted.convergence.runWithDeadline(
-                    "decision",
-                    () -> client.callWithRetries("accept", api -> api.recoverDeletions(DATASET, true, true, "accept")));
-
-            cluster.startNode(lateWorker);
-            scenario.scripted.adoptCluster(lateWorker);
-            client.sleep(Duration.ofSeconds(30));
-
-            assertThatThrownBy(() -> client.callNode(lateWorker, api -> api.getRow(DATASET, chunk.firstId())))
-                    .as("the read of a row whose corrected values are erased")
-                    .isInstanceOf(ApiException.class);
-        });
-    }
-
-    @Test
     @ExpectedToFail("K805: a restored version whose removed file is erased stays listed, and its verification gets 503")
     void everyVersionThatStaysListedCanBeVerified() {
         scenario.scripted.runUnchecked(() -> {
@@ -470,9 +432,9 @@ class LostDeletionTest {
             scenario.buildVersion();
             Runnable restoreLog = cluster.backUpLog();
             scenario.setRetention(1);
-            scenario.scripted.convergence.waitUntilResolved(
-                    "erasure",
-                    () -> scenario.findFiles(List.of("removed person")).isEmpty() ? null : "pending");
+            scenario.scripted.convergence.awaitStorage();
+            assertThat(scenario.findFiles(List.of("removed person"))).isEmpty();
+            scenario.stopNodesCleanly();
             scenario.forceRecovery(restoreLog, List.of());
             client.sleep(Duration.ofMinutes(5));
 

@@ -41,6 +41,10 @@ public record EditSection(
         return correction == null ? IdSet.fromIds() : ids.subtractSet(correction.pendingIds);
     }
 
+    EditSection withoutValues() {
+        return new EditSection(originId, revision, ids, correction == null ? null : correction.restrictTo(List.of()));
+    }
+
     /** Returns the section as part of a rewritten file of {@code edit}, with values only for the rows in {@code chunks}, which are in id order. */
     EditSection rewriteFor(Edit edit, List<Chunk> chunks) {
         return new EditSection(

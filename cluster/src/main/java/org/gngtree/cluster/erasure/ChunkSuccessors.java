@@ -121,7 +121,9 @@ final class ChunkSuccessors {
 
     /** Returns whether the chunk of {@code ownerId} lacks the correction {@code section}. Only one with a column file states its folded revision. */
     static boolean predatesCorrection(long ownerId, boolean hasColumnFile, long foldedRevision, EditSection section) {
-        return hasColumnFile ? foldedRevision < section.revision() : ownerId < section.originId();
+        // The archived first file of a correction lacks its revision, so no chunk is known to have it.
+        return section.revision() == 0
+                || (hasColumnFile ? foldedRevision < section.revision() : ownerId < section.originId());
     }
 
     List<ChunkRewriter.Source> findSources(Collection<Range> ranges) {

@@ -17,6 +17,7 @@ import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.deletion.EditCommitter;
 import org.gngtree.cluster.deletion.ReplacingImports;
+import org.gngtree.cluster.edit.DeletedDatasetEdits;
 import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.erasure.ChunkRewriter;
@@ -135,7 +136,8 @@ public final class ClusterNode {
         OrphanService orphanService = new OrphanService(node, store, orphans);
         orphanDrainer = new OrphanDrainer(node, store, transfer, replicator, orphans, orphanService);
         Conversions conversions = new ShardConversions();
-        reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe, orphans, conversions);
+        reconciler = new ReplicaReconciler(
+                node, store, transfer, manifests, diskProbe, orphans, conversions, new DeletedDatasetEdits(store));
         revocationTracker = new RevocationTracker(node);
         readLease = new ReadLease(node);
         catalogReader = new CatalogReader(node, readLease);

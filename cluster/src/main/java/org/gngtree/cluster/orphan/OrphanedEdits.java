@@ -28,10 +28,8 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
-import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.LostEdits;
-import org.gngtree.core.io.SectionReader;
 
 /** The orphaned files that the lost edits and compactions of one dataset have left on the reachable workers. */
 public final class OrphanedEdits {
@@ -107,14 +105,7 @@ public final class OrphanedEdits {
     }
 
     static void registerHandler(NodeContext node, BlobStore store) {
-        node.rpc()
-                .registerHandler(
-                        READ,
-                        name -> store.readBlob(name, Scheduler.WorkClass.DISK, source -> {
-                            byte[] contents = new byte[Math.toIntExact(source.getSize())];
-                            SectionReader.readBytes(source, 0, contents, contents.length);
-                            return contents;
-                        }));
+        node.rpc().registerHandler(READ, store::readBytes);
     }
 
     public List<String> listNames(BlobKind kind) {

@@ -33,6 +33,7 @@ import org.gngtree.core.io.UnsupportedFormatException;
  */
 public final class BlobStore {
     private static final String TEMPORARY_PREFIX = "tmp-";
+    private static final String ARCHIVE_PREFIX = "archived-";
     private static final int BUFFER_BYTES = 1 << 20;
     private static final Duration HANG_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -48,6 +49,7 @@ public final class BlobStore {
     /** The temporary files whose deletion has failed. */
     private final Set<String> abandonedNames = new ConcurrentSkipListSet<>();
 
+    private final Set<String> archivedNames = new ConcurrentSkipListSet<>();
     private final Map<String, FileImage> imagesByName = new ConcurrentHashMap<>();
     private final Set<String> cachedNames = ConcurrentHashMap.newKeySet();
 
@@ -75,6 +77,8 @@ public final class BlobStore {
             for (String name : names) {
                 if (name.startsWith(TEMPORARY_PREFIX)) {
                     disk.deleteFile(name);
+                } else if (isArchivedFileName(name)) {
+                    archivedNames.add(name.substring(ARCHIVE_PREFIX.length()));
                 }
             }
             intactFiles.loadFiles();
@@ -267,6 +271,36 @@ public final class BlobStore {
             file.appendBytes(ByteBuffer.wrap(bytes));
             return file.commitAs(name);
         }
+    }
+
+    /** Returns the contents of the small file {@code name}. */
+    public byte[] readBytes(String name) {
+        return readBlob(name, Scheduler.WorkClass.DISK, source -> {
+            byte[] contents = new byte[Math.toIntExact(source.getSize())];
+            source.readFully(0, ByteBuffer.wrap(contents));
+            return contents;
+        });
+    }
+
+    public static boolean isArchivedFileName(String fileName) {
+        return fileName.startsWith(ARCHIVE_PREFIX);
+    }
+
+    /** Stores {@code bytes} durably as {@code archived-<name>}, which is no blob: nothing replicates, reports or deletes it. */
+    public void archiveBytes(String name, byte[] bytes) {
+        try (TemporaryFile file = createTemporaryFile(bytes.length)) {
+            file.appendBytes(ByteBuffer.wrap(bytes));
+            file.commitFile(ARCHIVE_PREFIX + name, false);
+            archivedNames.add(name);
+        }
+    }
+
+    public List<String> listArchivedNames() {
+        return List.copyOf(archivedNames);
+    }
+
+    public byte[] readArchivedBytes(String name) {
+        return readBytes(ARCHIVE_PREFIX + name);
     }
 
     /** Stores the output of {@code writer}, about {@code expectedBytes}, durably as blob {@code name}. */

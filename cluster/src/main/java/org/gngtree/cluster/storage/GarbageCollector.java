@@ -40,17 +40,24 @@ final class GarbageCollector {
     private final BlobStore store;
     private final OrphanedFiles orphans;
     private final Conversions conversions;
+    private final EditRetention editRetention;
     /** The unreferenced files, and the referenced ones that a drain has checked. */
     private Map<String, Garbage> garbage = Map.of();
 
     private @Nullable RunningCheck runningCheck;
     private int unreleasedFileCount;
 
-    GarbageCollector(NodeContext node, BlobStore store, OrphanedFiles orphans, Conversions conversions) {
+    GarbageCollector(
+            NodeContext node,
+            BlobStore store,
+            OrphanedFiles orphans,
+            Conversions conversions,
+            EditRetention editRetention) {
         this.node = node;
         this.store = store;
         this.orphans = orphans;
         this.conversions = conversions;
+        this.editRetention = editRetention;
     }
 
     /** Returns whether a file awaits its deletion, a check or a marker. */
@@ -69,6 +76,7 @@ final class GarbageCollector {
             // A check of an earlier history releases no file in this one.
             garbage = Map.of();
             runningCheck = null;
+            editRetention.restoreFiles(catalog);
         }
         finishCheck(catalog);
         Map<String, Garbage> remaining = new TreeMap<>();
@@ -159,6 +167,13 @@ final class GarbageCollector {
                                 || blob.replicas().contains(node.getName())));
     }
 
+    private boolean isUnlistedCommittedEdit(Catalog catalog, String name) {
+        return BlobKind.EDIT.matchesName(name)
+                && !catalog.blobs().containsKey(name)
+                && !wasNeverPublished(catalog, name)
+                && !store.getTentativeEdits().isTentative(name);
+    }
+
     private static boolean wasNeverPublished(Catalog catalog, String name) {
         long ownerId = BlobNames.getOwnerId(name);
         Build build = catalog.builds().get(ownerId);
@@ -200,6 +215,10 @@ final class GarbageCollector {
                 unreferencedRevision = hasNoReaders ? 0 : catalog.revision();
                 isReleasedWhenDue = duplicatesNoInput(catalog);
                 isReleased |= isReleasedWhenDue;
+                // A failure must not prevent the deletion, which may have to free the disk.
+                if (isUnlistedCommittedEdit(catalog, name)) {
+                    Tasks.tryAction("Archiving " + name, () -> editRetention.retainFile(catalog, name));
+                }
             }
         }
 

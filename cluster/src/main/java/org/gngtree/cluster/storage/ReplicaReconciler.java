@@ -52,14 +52,15 @@ public final class ReplicaReconciler {
             ManifestCache manifests,
             DiskProbe diskProbe,
             OrphanedFiles orphans,
-            Conversions conversions) {
+            Conversions conversions,
+            EditRetention editRetention) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
         this.manifests = manifests;
         this.diskProbe = diskProbe;
         this.orphans = orphans;
-        this.collector = new GarbageCollector(node, store, orphans, conversions);
+        this.collector = new GarbageCollector(node, store, orphans, conversions, editRetention);
         RowFileCover.registerHandler(node, store);
         this.fetchFailures = new FetchFailures(node.scheduler());
         this.merger = new ReplicaMerger(node, store, transfer);

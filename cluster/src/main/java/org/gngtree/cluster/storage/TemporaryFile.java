@@ -109,6 +109,12 @@ public final class TemporaryFile implements AutoCloseable {
 
     /** Makes the file durable under {@code name} and returns it with no replicas. */
     public Blob commitAs(String name) {
+        commitFile(name, true);
+        return describeAs(name);
+    }
+
+    /** Makes the file durable under {@code name}, and counts it among the intact files if {@code isBlob}. */
+    void commitFile(String name, boolean isBlob) {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
             try {
                 file.syncContents();
@@ -119,10 +125,11 @@ public final class TemporaryFile implements AutoCloseable {
                 throw error;
             }
             listener.recordCommit(size);
-            intactFiles.addFile(name);
+            if (isBlob) {
+                intactFiles.addFile(name);
+            }
             return true;
         });
-        return describeAs(name);
     }
 
     /** Returns the result of {@link #commitAs} without committing. */

@@ -13,6 +13,7 @@ import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.membership.HistoryMarker;
+import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.OrphanedFiles;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -113,6 +114,7 @@ public final class FileMonitor implements ClusterListener {
                 boolean isExpected = blob == null
                         ? HistoryMarker.isMarkerName(name)
                                 || OrphanedFiles.isHistoryMarkerName(name)
+                                || BlobStore.isArchivedFileName(name)
                                 || marksDamagedFile(name, disk)
                         : blob.replicas().contains(node.getName()) || BlobKind.MANIFEST.matchesName(name);
                 if (!isExpected) {
