@@ -27,3 +27,4 @@ Such ids now count as a [gap](K732-split-chunk-loses-rows.md), from the first to
 **Remainder.** A chunk without a successor that is lost at the decision is not examined, because a deletion must read its rows. If a copy of it appears later, the old values return.
 
 **Tests.** `LostDeletionTest.rowsOfARemovedFileDoNotReturnWithTheirOldValues` and `deletedRowsWhoseCorrectionIsErasedDoNotReturn`, and `ChangedWorkersRestoreTest.pieceWithErasedOldValuesCountsAsMissing`.
+`ChangedWorkersRestoreTest.lateCopyOfARemovedChunkDoesNotReturnItsOldValues` shows the remainder, and is expected to fail. The late worker must be one that the catalog does not list as a holder, since the decision waits for those.

@@ -26,3 +26,4 @@ Attempts from before `finalize-upgrade` have no marker.
 
 **Tests.** `UncommittedEditTest.interruptedReplacementDeletesNoRow`, `decisionWaitsForAWorkerThatMayHaveSeenTheCommit` and
 `refusedReplacementDeletesNoRowAtTheInitialFeatureLevel`.
+`interruptedReplacementDeletesNoRowAtFeatureLevel1` shows the remainder at level 1, and is expected to fail.

@@ -37,3 +37,4 @@ newer backup, that file would have superseded the originals, although it has onl
 
 **Tests.** In `ChangedWorkersRestoreTest`: `datasetWaitsForAddedWorkersThatCanHoldAnEditFile`, `removalEndsTheWaitForAWorkerThatTheCatalogLacks`,
 `editFileOfALateWorkerNeedsAnotherDecision` and `correctionOfALateWorkerKeepsItsOrder`.
+`editFileOfALateWorkerNeedsAnotherDecisionAtFeatureLevel1` shows the remainder at level 1, and is expected to fail.

@@ -16,3 +16,4 @@ but a repeated `--force-recovery` would then no longer raise it.
 **Cost.** The rule changes a command, so it applies from feature level 2. A backup from before `finalize-upgrade` still has the bug.
 
 **Test.** `BeginEpochTest`.
+Its `datasetFromAnExportGetsANewRangeAtFeatureLevel1` shows the remainder, and is expected to fail.

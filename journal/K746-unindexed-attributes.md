@@ -12,6 +12,6 @@
 
 **Cost.** The receiving node loads the edit files of corrected unindexed chunks.
 
-**Left.** The capacity is per dataset, while all datasets share the cache. Several datasets near their capacity can still evict each other.
+**Left.** The capacity is per dataset, while all datasets share the cache. Several datasets near their capacity can still evict each other ([K810](K810-shared-unindexed-cache.md)).
 
 **Test.** `UnevenAttributesTest.unindexedRowsWithLongAttributesStayCached`, which fails without the fix.

@@ -18,3 +18,4 @@ The tombstone drops each edit when it is both, also if the name is never used ag
 **Cost.** A catalog field of feature level 2. At level 1, `dataset delete` gets 503 while an edit is pending, for about two minutes at most, and the erasure count is still lost. Once the tombstone has dropped an edit, or if it was merged, its status has a row count of 0.
 
 **Test.** `DeletedDatasetEditsTest`. Its cases of the erasure, the completion and level 1 fail without the fix.
+`rowsStayPendingAtFeatureLevel1` shows the remainder at level 1, and is expected to fail.

@@ -12,3 +12,4 @@ fails the command as well. The new files are then in the dataset, and repeating 
 Aborting open imports with their dataset was rejected: it misses a deletion between the selection and the opening, and needs feature level 2.
 
 **Test.** `ConcurrentImportIT.importThatSkipsAHeldFileIsRefusedAfterTheDatasetIsDeleted`, which fails without the fix.
+`failedImportLeavesNoRowsIfTheDatasetIsDeletedJustBeforeTheCommit` shows the remainder, and is expected to fail.

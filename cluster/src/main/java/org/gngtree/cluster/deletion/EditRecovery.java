@@ -114,7 +114,7 @@ record EditRecovery(
                     "no reachable file has the corrected values of " + refusedIds.countIds() + " rows of dataset '"
                             + dataset
                             + "' with ids from " + refusedIds.getMinId() + " to " + refusedIds.getMaxId()
-                            + "; start and adopt all workers or, if their file was removed since the backup, delete them by repeating the"
+                            + "; start and adopt all workers or, if their file or dataset was removed since the backup, delete them by repeating the"
                             + " request with --accept-missing-rows (accept_missing_rows=true)");
         }
         if (!liveIds.isEmpty()) {
