@@ -24,3 +24,5 @@ Below feature level 2 there is no hold, and the copy needs a pause of the import
 
 **Tests.** `BackupHoldTest` has a merge with a restart, a compaction and a move, and `BackupHoldsTest` the ages.
 All three cases of `BackupHoldTest` fail if the workers ignore the holds.
+
+[K883](K883-held-files-as-orphans.md) and [K884](K884-backup-delays-erasure.md) have since narrowed the hold.

@@ -57,6 +57,23 @@ class UncommittedEditTest {
     }
 
     @Test
+    void drainDoesNotCommitAnInterruptedReplacement() {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            String holder = interruptReplacement().getFirst().getName();
+            scenario.forceRecovery(restoreLog, List.of());
+            client.runWithRetries("drain", api -> api.setDraining(holder, true, "drain"));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "copy",
+                    () -> cluster.listNodes(node -> holdsEditFile(node, 0)).size() > 3 ? null : "pending");
+
+            assertThat(scenario.recoverDeletions(true).deletedRowCount()).isZero();
+
+            scenario.checkPersons("p1");
+        });
+    }
+
+    @Test
     void decisionWaitsForAWorkerThatMayHaveSeenTheCommit() {
         scenario.runWithVersion(() -> {
             Runnable restoreLog = cluster.backUpLog();

@@ -14,8 +14,8 @@ import org.pcollections.TreePMap;
 
 /**
  * Keeps on the workers the input files that the leader replaces by itself after a backup, so that a copy of their directories has what
- * that backup lists. A dataset's hold ends after {@link #DURATION}, or when a request deletes or corrects its rows, so that it never delays
- * the erasure of a later request. Ages count {@link AgeHistory} commands. See journal/K725-backup-hold.md.
+ * that backup lists. A dataset's hold ends after {@link #DURATION}, when a request deletes or corrects its rows, or when it retires a version
+ * while rows await their erasure. It thus delays only an erasure that was due before the backup. Ages count {@link AgeHistory} commands. See journal/K725-backup-hold.md.
  */
 public record BackupHolds(SortedMap<String, Hold> holdsByDataset) {
     public static final Duration DURATION = Duration.ofHours(6);
@@ -32,13 +32,23 @@ public record BackupHolds(SortedMap<String, Hold> holdsByDataset) {
         return mapHolds(entry -> entry.getValue().advanceAge());
     }
 
+    /** Returns the holds after a recovery. They take no further file, and keep the replaced ones, which would otherwise count as orphaned. */
+    @Nullable
+    BackupHolds closeHolds() {
+        return mapHolds(entry -> {
+            Hold hold = entry.getValue();
+            return hold.fileAges.isEmpty() ? null : new Hold(hold.age, 0, hold.fileAges);
+        });
+    }
+
     /** Returns the holds after a command has changed {@code base} to have {@code datasets} and {@code blobs}. */
     @Nullable
     BackupHolds followChange(Catalog base, Map<String, Dataset> datasets, Map<String, Blob> blobs) {
         return mapHolds(entry -> {
-            DatasetInput previous = base.requireDataset(entry.getKey()).input();
+            Dataset former = base.requireDataset(entry.getKey());
+            DatasetInput previous = former.input();
             Dataset current = datasets.get(entry.getKey());
-            if (current == null) {
+            if (current == null || startsErasure(former, current)) {
                 return null;
             }
             @SuppressWarnings("ReferenceEquality") // An unchanged input keeps its identity.
@@ -50,6 +60,16 @@ public record BackupHolds(SortedMap<String, Hold> holdsByDataset) {
                     ? null
                     : entry.getValue().withFiles(streamFileNames(previous).filter(name -> !blobs.containsKey(name)));
         });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Unchanged versions keep their identity.
+    private static boolean startsErasure(Dataset former, Dataset current) {
+        return former.versions() != current.versions()
+                && former.versions().stream()
+                        .anyMatch(version ->
+                                current.versions().stream().noneMatch(kept -> kept.number() == version.number()))
+                && (streamRemovedIds(former.input()).findAny().isPresent()
+                        || former.input().edits().edits().stream().anyMatch(edit -> edit.releaseId() == null));
     }
 
     /** A removed file can leave the input in the command that removes it, but only a removal or an edit lowers the row count. */
@@ -92,14 +112,18 @@ public record BackupHolds(SortedMap<String, Hold> holdsByDataset) {
      * The hold of one dataset.
      *
      * @param age that of the last backup
+     * @param lastOwnerId the last id that was issued before that backup, which lists no file of a later owner
      * @param fileAges for each replaced file, the age of the last backup before its replacement. Later backups thus do not prolong its life
      */
-    public record Hold(int age, SortedMap<String, Integer> fileAges) {
+    public record Hold(int age, long lastOwnerId, SortedMap<String, Integer> fileAges) {
         Hold withFiles(Stream<String> names) {
             return new Hold(
                     age,
+                    lastOwnerId,
                     TreePMap.fromSortedMap(fileAges)
-                            .plusAll(names.distinct().collect(Collectors.toMap(name -> name, _ -> age))));
+                            .plusAll(names.filter(name -> BlobNames.getOwnerId(name) <= lastOwnerId)
+                                    .distinct()
+                                    .collect(Collectors.toMap(name -> name, _ -> age))));
         }
 
         @Nullable
@@ -107,7 +131,7 @@ public record BackupHolds(SortedMap<String, Hold> holdsByDataset) {
             SortedMap<String, Integer> ages = new TreeMap<>(fileAges);
             ages.replaceAll((_, fileAge) -> fileAge + 1);
             ages.values().removeIf(fileAge -> fileAge > MAX_AGE);
-            return age < MAX_AGE ? new Hold(age + 1, ages) : null;
+            return age < MAX_AGE ? new Hold(age + 1, lastOwnerId, ages) : null;
         }
     }
 
@@ -120,7 +144,8 @@ public record BackupHolds(SortedMap<String, Hold> holdsByDataset) {
             SortedMap<String, Hold> holds = new TreeMap<>();
             for (String name : editor.getBase().datasets().keySet()) {
                 Hold hold = previous == null ? null : previous.holdsByDataset.get(name);
-                holds.put(name, new Hold(0, hold == null ? TreePMap.empty() : hold.fileAges));
+                holds.put(
+                        name, new Hold(0, editor.getBase().lastId(), hold == null ? TreePMap.empty() : hold.fileAges));
             }
             editor.setBackupHolds(new BackupHolds(holds));
             return 0;

@@ -129,7 +129,7 @@ public final class CatalogEditor {
 
     void setEpochStart(BeginEpoch start) {
         epochStart = start;
-        backupHolds = null;
+        backupHolds = backupHolds == null ? null : backupHolds.closeHolds();
         lastId = Math.max(lastId, start.computeNumberFloor());
     }
 

@@ -15,6 +15,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Tasks;
@@ -23,6 +24,7 @@ import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.OrphanedFiles;
 import org.gngtree.cluster.storage.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the {@link OrphanedFiles} of a draining worker until the accepting workers hold enough copies: the replica count of an
@@ -75,8 +77,11 @@ public final class OrphanDrainer {
     }
 
     private void copyFile(Catalog catalog, String name, Map<String, OrphanService.NodeFiles> filesByWorker) {
+        boolean isTentative = store.getTentativeEdits().isTentative(name);
+        // This worker may be the only one that has seen the commit of an edit file.
         List<String> holders = filesByWorker.entrySet().stream()
-                .filter(entry -> entry.getValue().sizes().getOrDefault(name, 0L) > 0)
+                .filter(entry -> entry.getValue().sizes().getOrDefault(name, 0L) > 0
+                        && (isTentative || !entry.getValue().isTentative(name)))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(ArrayList::new));
         Placement placement = replicator.getPlacement(catalog);
@@ -88,7 +93,9 @@ public final class OrphanDrainer {
                     .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "no further worker accepts " + name));
             candidates.remove(target);
             CopyRequest request = new CopyRequest(
-                    catalog.findHistoryId(), store.describeFile(name).withReplicas(List.of(node.getName())));
+                    catalog.findHistoryId(),
+                    store.describeFile(name).withReplicas(List.of(node.getName())),
+                    catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? isTentative : null);
             if (Tasks.tryAction(
                     "Copying " + name + " to " + target, () -> node.peers().callNode(target, COPY, request))) {
                 holders.add(target);
@@ -101,9 +108,18 @@ public final class OrphanDrainer {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE, node.getName() + " has another history than '" + request.historyId + "'");
         }
-        orphans.addMarker(request.blob.name());
+        String name = request.blob.name();
+        orphans.addMarker(name);
+        if (Boolean.TRUE.equals(request.isTentative) && !store.isIntact(name)) {
+            store.getTentativeEdits().addMarker(name);
+        } else if (Boolean.FALSE.equals(request.isTentative)
+                && store.getTentativeEdits().isTentative(name)) {
+            store.getTentativeEdits().removeMarkers(List.of(name));
+        }
         return transfer.fetchBlob(request.blob);
     }
 
-    private record CopyRequest(String historyId, Blob blob) {}
+    /** {@code isTentative} is the sender's state in {@link org.gngtree.cluster.storage.TentativeEdits}, and null below feature level 2. */
+    private record CopyRequest(
+            String historyId, Blob blob, @Nullable Boolean isTentative) {}
 }

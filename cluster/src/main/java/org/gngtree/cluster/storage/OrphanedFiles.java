@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
+import org.gngtree.cluster.catalog.BackupHolds;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -189,7 +190,10 @@ public final class OrphanedFiles {
 
     private void markUncommittedFiles(Catalog catalog, List<String> blobNames) {
         for (String name : blobNames) {
-            if (!isCommitted(catalog, name) && !isRecomputable(catalog, name) && !isNewEdit(catalog, name)) {
+            if (!isCommitted(catalog, name)
+                    && !isRecomputable(catalog, name)
+                    && !isNewEdit(catalog, name)
+                    && !isReplaced(catalog, name)) {
                 markedNames.add(name);
                 if (BlobKind.ROWS.matchesName(name)) {
                     // A row file of format 1 has its ids there.
@@ -211,6 +215,12 @@ public final class OrphanedFiles {
     private static boolean isNewEdit(Catalog catalog, String name) {
         return BlobKind.EDIT.matchesName(name)
                 && BlobNames.getOwnerId(name) > catalog.findEpoch().computeIdFloor();
+    }
+
+    /** Returns whether the history of {@code catalog} has replaced the file {@code name} itself, and keeps it only for a backup. */
+    private static boolean isReplaced(Catalog catalog, String name) {
+        BackupHolds holds = catalog.backupHolds();
+        return holds != null && holds.holdsFile(name);
     }
 
     /** The rows of a build that {@code catalog} records are in its input, which the {@link GarbageCollector} checks before a deletion. */

@@ -135,6 +135,7 @@ public final class ReplicaReconciler {
                         .removeMarkers(
                                 node.getCatalog(),
                                 name -> store.isIntact(name)
+                                        || orphans.isMarked(name)
                                         || store.listDamagedNames().contains(name)));
     }
 

@@ -45,7 +45,7 @@ public final class TentativeEdits {
         return !markedNames.isEmpty();
     }
 
-    /** Marks the file {@code name} if it belongs to an unfinished edit of {@code catalog}. The caller's commit of the file syncs the marker. */
+    /** Marks the file {@code name} if it belongs to an unfinished edit of {@code catalog}. */
     void markFile(Catalog catalog, String name) {
         long ownerId = BlobNames.getOwnerId(name);
         if (BlobKind.EDIT.matchesName(name)
@@ -53,19 +53,28 @@ public final class TentativeEdits {
                 && ownerId > catalog.findEpoch().computeIdFloor()
                 && catalog.isOwnerActive(ownerId)
                 && !isTentative(name)) {
-            scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-                OrphanedFiles.createMarker(disk, MARKER_PREFIX + name);
-                return markedNames.add(name);
-            });
+            addMarker(name);
         }
+    }
+
+    /** The caller's commit of the file {@code name} syncs the marker. */
+    public void addMarker(String name) {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            OrphanedFiles.createMarker(disk, MARKER_PREFIX + name);
+            return markedNames.add(name);
+        });
     }
 
     /** Durably removes the markers of the files that {@code catalog} has committed, and of finished attempts whose file is deleted. */
     void removeMarkers(Catalog catalog, Predicate<String> hasFile) {
-        List<String> names = markedNames.stream()
+        removeMarkers(markedNames.stream()
                 .filter(name -> isCommitted(catalog, name)
                         || !(catalog.isOwnerActive(BlobNames.getOwnerId(name)) || hasFile.test(name)))
-                .toList();
+                .toList());
+    }
+
+    /** Durably removes the markers of the files {@code names}. */
+    public void removeMarkers(List<String> names) {
         if (!names.isEmpty()) {
             scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
                 for (String name : names) {

@@ -13,15 +13,16 @@ class BackupHoldsTest {
     void laterBackupDoesNotProlongTheLifeOfAReplacedFile() {
         BackupHolds.Hold renewed = new BackupHolds.Hold(
                 0,
-                new BackupHolds.Hold(2, new TreeMap<>())
-                        .withFiles(Stream.of("old"))
+                2,
+                new BackupHolds.Hold(2, 1, new TreeMap<>())
+                        .withFiles(Stream.of("1-old"))
                         .fileAges());
-        BackupHolds holds = new BackupHolds(new TreeMap<>(Map.of("prints", renewed.withFiles(Stream.of("new")))));
+        BackupHolds holds = new BackupHolds(new TreeMap<>(Map.of("prints", renewed.withFiles(Stream.of("2-new")))));
 
         for (int intervalCount = 1; intervalCount <= 6; intervalCount++) {
             holds = holds.advanceAge();
-            assertThat(holds.holdsFile("old")).isEqualTo(intervalCount <= 4);
-            assertThat(holds.holdsFile("new")).isTrue();
+            assertThat(holds.holdsFile("1-old")).isEqualTo(intervalCount <= 4);
+            assertThat(holds.holdsFile("2-new")).isTrue();
         }
         assertThat(holds.advanceAge()).isNull();
     }

@@ -1,0 +1,16 @@
+# K882: a drain made an uncommitted edit count as committed
+
+**Found by** an independent model tester (restore), who tried to break the fix of [K601](K601-uncommitted-edits.md).
+
+**Symptom.** A `replace_by` commit was interrupted, and the catalog recovered. After a drain of one holder of its edit file, `--apply` deleted the person's rows.
+
+**Cause.** The drain copied the orphaned file without its `tentative-` marker, and one copy without a marker counts as a commit.
+
+**Fix.** The copy request has the sender's state, and the receiver creates the marker before the file. The converse could lose a deletion, since the draining worker may be the only one that has seen the commit.
+Such a worker now counts only committed copies, and its request removes the receiver's marker. That direction has no test.
+
+**Cost.** A message field of feature level 2.
+
+**Left** (by reading). A marker is also missing if step 3 of a restore copies a tentative file, or if a worker loses only the data directory with the marker.
+
+**Test.** `UncommittedEditTest.drainDoesNotCommitAnInterruptedReplacement`, which fails without the fix.
