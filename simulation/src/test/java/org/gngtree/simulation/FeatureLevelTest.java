@@ -7,10 +7,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.UpgradeStatus;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
@@ -87,6 +90,13 @@ class FeatureLevelTest {
             assertThatThrownBy(() -> scripted.client.callWithRetries(
                             "submit", api -> api.submitBuild(scripted.dataset.getName(), request, "key")))
                     .hasMessageContaining("plan.standby_filter needs feature level 2");
+            ScheduleRequest schedule = new ScheduleRequest("@daily", null, request, null);
+            assertThatThrownBy(() -> scripted.client.callWithRetries(
+                            "schedule", api -> api.setSchedule(scripted.dataset.getName(), schedule, "key")))
+                    .isInstanceOfSatisfying(
+                            ApiException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST))
+                    .hasMessageContaining("needs feature level 2");
 
             long earlierBuildId = commitBuild();
             finalizeUpgrade("final");

@@ -9,7 +9,7 @@ import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates {@link SinceLevel}. */
-final class RequiredLevels {
+public final class RequiredLevels {
     private static final ClassValue<RecordComponent[]> COMPONENTS = new ClassValue<>() {
         @Override
         protected RecordComponent[] computeValue(Class<?> type) {
@@ -24,7 +24,7 @@ final class RequiredLevels {
     private RequiredLevels() {}
 
     /** Returns the lowest feature level at which every node can decode {@code value}. */
-    static int findRequiredLevel(@Nullable Object value) {
+    public static int findRequiredLevel(@Nullable Object value) {
         return switch (value) {
             // The API's module cannot use the annotation.
             case ExecutionPlan plan when plan.standbyFilter() != null -> FeatureLevels.LEVEL_2;

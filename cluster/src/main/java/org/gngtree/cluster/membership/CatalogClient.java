@@ -22,6 +22,8 @@ import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Registration;
+import org.gngtree.cluster.catalog.RequiredLevels;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -260,10 +262,25 @@ public final class CatalogClient {
 
     /** Like {@link #submitCommand(Command)}, for a command that the leader checks in the handler of {@code method}. */
     public <Q> long submitCommand(RpcMethod<LeaderRequest<Q>, CommandResult> method, Q body) {
+        checkFeatureLevel(body);
         CommandResult result = callLeader(method, body);
         long value = result.requireValue();
         awaitPosition(result.position());
         return value;
+    }
+
+    /** Keeps a request from a leader of an earlier release, which could not decode it. */
+    private void checkFeatureLevel(Object body) {
+        int knownLevel = getCatalog().resolveFeatureLevel();
+        if (knownLevel < FeatureLevels.SUPPORTED.max()) {
+            int requiredLevel = RequiredLevels.findRequiredLevel(body);
+            if (requiredLevel > knownLevel && requiredLevel > readLatest().resolveFeatureLevel()) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST,
+                        "the request needs feature level " + requiredLevel
+                                + "; run 'gngtree cluster finalize-upgrade' first");
+            }
+        }
     }
 
     /**
