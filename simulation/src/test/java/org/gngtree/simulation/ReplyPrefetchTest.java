@@ -59,6 +59,7 @@ class ReplyPrefetchTest implements ClusterListener {
     private final Map<String, Set<ShardTask>> prefetchedTasksBySource = new TreeMap<>();
     private final Set<ShardTask> runningTasks = new HashSet<>();
     private final Set<ShardTask> finishedTasks = new HashSet<>();
+    private int maxRequestedShardCount;
     private int prefetchReplyCount;
     private int shardReplyCount;
 
@@ -128,6 +129,10 @@ class ReplyPrefetchTest implements ClusterListener {
                     catalog.requireBlob(catalog.getInput(buildId).getLast().blobName());
             String holder = newChunk.replicas().getFirst();
             scripted.cluster.getNode(holder).getMachine().killProcess();
+            assertThat(maxRequestedShardCount)
+                    .as("shards in one request, against a builder's mean share")
+                    .isGreaterThan(
+                            catalog.shardLayouts().get(buildId).builders().size() / WORKER_COUNT * 5 / 6);
             finishedTasks.clear();
             scripted.cluster.getNetwork().delayCalls(_ -> true, "leader.report-holders", Duration.ofSeconds(8));
             Runnable removeDelay = isStartDelayed
@@ -197,6 +202,7 @@ class ReplyPrefetchTest implements ClusterListener {
     /** The reply has an empty element for a shard with too many rows, and none while {@code source} is sorting. */
     private void recordPrefetch(String builder, String source, byte[] request, byte[] reply) {
         JsonNode shards = decodeMessage(request).get("shards");
+        maxRequestedShardCount = Math.max(maxRequestedShardCount, shards.size());
         JsonNode messages = decodeMessage(reply);
         for (int index = 0; messages.isArray() && index < messages.size(); index++) {
             if (messages.get(index).binaryValue().length > 0) {

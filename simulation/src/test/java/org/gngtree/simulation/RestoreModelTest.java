@@ -92,10 +92,13 @@ class RestoreModelTest {
         });
     }
 
-    /** A version of the backup may need a removed file that the lost history has erased (K805), so only the new one is verified. */
+    /** A version of the backup may need a removed file that the lost history has erased (K805), so after a removal only the new one is verified. */
     private void checkNewVersion() {
         long version = scenario.awaitBuild(scenario.submitBuild()).version();
         checkRows(readPersons());
+        if (removedFileIds.isEmpty()) {
+            scenario.verifyVersions();
+        }
         assertThat(client.callWithRetries("verify", api -> api.verifyVersion(DATASET, version))
                         .problems())
                 .isEmpty();

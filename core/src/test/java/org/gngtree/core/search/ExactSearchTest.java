@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.RowChecksum;
 import org.gngtree.core.shard.TestIndex;
@@ -100,7 +101,21 @@ class ExactSearchTest {
         TestIndex index = TestIndex.build(rows, leafSize, subtreeRowLimit);
         assertThat(index.verifyShards()).as(description).isEmpty();
         assertThat(index.manifest().getRowChecksum()).as(description).isEqualTo(RowChecksum.sumRows(rows));
-        TestSearch search = new TestSearch(rows, index.subtrees());
+        for (IndexFormat format : List.of(IndexFormat.RELOCATABLE, IndexFormat.AXIS_ERRORS)) {
+            checkQueries(random, kind, rows, index, format, description + ", " + format);
+        }
+        return index;
+    }
+
+    private static void checkQueries(
+            SplittableRandom random,
+            InputKind kind,
+            RowBlock rows,
+            TestIndex index,
+            IndexFormat format,
+            String description)
+            throws IOException {
+        TestSearch search = new TestSearch(rows, index.subtrees(), format);
         ShardRouter router = new ShardRouter(index.manifest());
         BitSet allShards = new BitSet();
         allShards.set(0, search.shards.size());
@@ -126,7 +141,6 @@ class ExactSearchTest {
                 .as(description)
                 .extracting(SearchResult::hits)
                 .isEqualTo(expectedHits);
-        return index;
     }
 
     /** Searches shard by shard with the tightest bound so far, which exposes ties between shards. */

@@ -15,6 +15,8 @@ import org.gngtree.core.cells.CellFile;
 import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.ColumnEncoder;
+import org.gngtree.core.shard.IndexFormat;
 import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardContent;
 import org.gngtree.core.shard.ShardIndex;
@@ -35,12 +37,18 @@ final class TestSearch implements RowStore {
     private Map<ShardIndex, CellFile> selectedCells = Map.of();
 
     TestSearch(RowBlock rows, List<List<Subtree>> subtrees) throws IOException {
+        this(rows, subtrees, IndexFormat.AXIS_ERRORS);
+    }
+
+    TestSearch(RowBlock rows, List<List<Subtree>> subtrees, IndexFormat format) throws IOException {
         this.rows = rows;
         for (List<Subtree> shardSubtrees : subtrees) {
-            ShardIndex shard = openFile(writeFile(shardSubtrees));
+            ShardContent content = ShardContent.create(format, shardSubtrees, ColumnEncoder.NONE);
+            ByteArrayOutputStream indexFile = new ByteArrayOutputStream();
+            IndexWriter.write(indexFile, TestIndex.INSTANCE_ID, content, _ -> {});
+            ShardIndex shard = openFile(indexFile.toByteArray());
             shards.add(shard);
             ByteArrayOutputStream file = new ByteArrayOutputStream();
-            ShardContent content = TestIndex.createContent(shardSubtrees);
             TestIndex.streamRows(
                     content, CellFileWriter.createSink(file, TestIndex.INSTANCE_ID, content.computeShape()));
             exactCells.put(shard, openCells(file, shard));
