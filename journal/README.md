@@ -399,8 +399,12 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K520](K520-removed-corrected-rows.md): removed rows return without their correction after a restore
 - [K550](K550-scan-during-compaction.md): a compaction fails a running filtered scan
 - [K601](K601-uncommitted-edits.md): `recover-deletions --apply` repeated edits that were never committed
+- [K602](K602-deletion-misses-rows.md): a deletion misses an open import, and a removed file that no version has
+- [K603](K603-reencoded-copy.md): a re-encoded copy of a file without a digest is appended
 - [K604](K604-unnamed-label-column.md): the first import after an upgrade from 0.4.0 stored no labels
 - [K605](K605-cancelled-build-memory.md): two workers ran out of memory after a cancelled build
+- [K609](K609-query-retires-version.md): a query token can cause the retirement of a version
+- [K610](K610-linear-vector-digest.md): two constructed files have the same vector digest
 - [K700](K700-overlapping-commits.md): two commits of one file name deleted each other's file
 - [K701](K701-replace-by-skipped-file.md): `--replace-by` deleted the rows of a skipped file
 - [K702](K702-frame-as-filter-operand.md): a data frame in a Python filter stood for its header
@@ -426,6 +430,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K725](K725-backup-hold.md): the documented backup lost rows if a merge ran during the copy
 - [K726](K726-deleted-rows-in-orphans.md): deleted rows of a lost import counted as erased, and returned through `orphan export`
 - [K727](K727-lost-merged-chunk.md): the files of a lost merged chunk cannot be removed
+- [K728](K728-restored-version.md): the latest version of a backup that is two builds old does not answer
 - [K729](K729-build-before-the-decision.md): a build that was acknowledged after a restore failed at `recover-deletions`
 - [K730](K730-deleted-rows-count-as-lost.md): builds failed for a lost chunk although only deleted rows were missing
 - [K731](K731-lost-edit-blocks-restoration.md): one lost edit file blocked the restoration of every chunk with id gaps
@@ -435,17 +440,33 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K740](K740-correction-memory.md): one correction of many rows ended every worker
 - [K741](K741-uneven-attributes.md): unevenly long attributes ended workers during a build
 - [K742](K742-decoder-memory.md): a query token ended a node with `decode-vectors`, and one JSON object did so in `load`
+- [K743](K743-filtered-candidate-lists.md): candidate lists with a large `in` filter end workers and coordinators
+- [K744](K744-concurrent-replacing-commits.md): concurrent commits with `replace_by` end the receiving node
 - [K745](K745-corrections-stall-queries.md): a series of small corrections made unfiltered queries time out
 - [K746](K746-unindexed-attributes.md): unindexed rows with long attributes never stayed cached
 - [K747](K747-python-lost-reply.md): Python waited seven days for the lost reply of an export on the workers
+- [K748](K748-open-imports.md): an import token ends the coordinator by opening imports
 - [K749](K749-slow-compaction.md): with one slow disk, every compaction batch was aborted as an idle import
+- [K750](K750-slow-workers.md): two slow workers of 30 more than double a night
+- [K751](K751-hedge-feedback.md): hedges, standby indexes and retries multiply the work of an overload
+- [K752](K752-full-collections.md): at 2 billion rows, most workers stop for full collections
+- [K753](K753-replacements-without-a-fault.md): nights without a fault scan the chunks to replace row files
 - [K760](K760-late-body.md): a revoked token worked if its request's body arrived late
 - [K761](K761-lease-outlives-membership.md): deletions and revocations completed while a removed worker still served
+- [K762](K762-scoped-token-directories.md): a token for one dataset read the exports and input files of others
+- [K763](K763-token-expiry-clock.md): one node's clock revives expired tokens, and refuses valid ones
+- [K764](K764-open-import-erasure.md): an erasure was confirmed while an interrupted import kept the row
+- [K765](K765-filter-in-audit-log.md): the filter of a row read outlasted the erasure in the audit log
 - [K766](K766-verify-during-compaction.md): `verify` called an intact version invalid during a compaction
 - [K767](K767-verify-all-files.md): `verify` omitted codebook files and released edit files
 - [K768](K768-search-of-retired-version.md): a running search got 503 when its version was retired
 - [K769](K769-overlapping-export-attempts.md): a repeated `export --on-workers` got 404, although the export was complete
+- [K770](K770-audit-edit-results.md): the audit log could not tell a correction from its dry run
+- [K771](K771-dashboard-outdated-rows.md): the dashboard shows deleted and corrected rows unmarked
+- [K772](K772-smaller-dashboard-faults.md): smaller faults of the dashboard, commands and exports
+- [K774](K774-one-full-directory.md): one full data directory disables a worker whose other one has space
 - [K805](K805-version-with-erased-file.md): a restored version whose removed file was erased stays listed and unreadable
+- [K810](K810-shared-unindexed-cache.md): the unindexed rows of several datasets evict each other
 - [K830](K830-null-stored-as-value.md): Python stored a null vector as zeros, and a null label as another person's label
 - [K831](K831-client-keeps-old-authority.md): after a certificate rotation, a running Java client failed every call
 - [K832](K832-restart-exhausts-iterator.md): a restarted Python range search lost the values of its filter
@@ -468,3 +489,23 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K853](K853-token-after-pause.md): a worker that resumed from a pause refused a new token with 401
 - [K854](K854-cancelled-tail-build.md): `include_unindexed` told clients to wait for a cancelled build
 - [K855](K855-import-across-dataset-deletion.md): an import recreated a deleted dataset without the files that it had skipped
+- [K860](K860-suspected-owner.md): one timeout of another call made a builder have chunks sorted again
+- [K861](K861-slow-link-passes-probe.md): a slow link passed its probe by chance
+- [K862](K862-pass-of-a-cancelled-build.md): the leader went on with the pass of a cancelled build
+- [K863](K863-backlog-by-chance.md): one stall made a healthy holder look backlogged
+- [K864](K864-tasks-of-replaced-holders.md): the shards of a replaced straggler stayed with it
+- [K870](K870-filter-digest.md): the catalog keeps a guessable digest of a deletion's filter
+- [K880](K880-restore-of-deleted-dataset.md): a deleted dataset that a restore brought back served its deleted rows unasked
+- [K881](K881-export-of-compacted-orphans.md): `orphan export` wrote the deleted rows of a compacted chunk
+- [K882](K882-drain-commits-edit.md): a drain made an uncommitted edit count as committed
+- [K883](K883-held-files-as-orphans.md): after a backup, a recovery listed committed imports as orphans
+- [K884](K884-backup-delays-erasure.md): every backup delayed a pending erasure by six hours
+- [K890](K890-midnight-in-string-column.md): a string attribute stored a zoned midnight as a date
+- [K891](K891-edited-file-blocks-directory.md): an unchanged file without rows made the import of its directory fail
+- [K892](K892-string-arrays-and-json-fractions.md): string arrays and JSON fractions gave other values than CSV
+- [K893](K893-parse-values-false-ignored.md): `--parse-values=false` was ignored for a held file
+- [K894](K894-midnight-in-a-filter.md): a filter sends a zoned midnight as a date, also for a string attribute
+- [K895](K895-local-timestamp-spelling.md): a timestamp without a zone got another text than in 0.5.0
+- [K900](K900-erased-name-diverges.md): a restore during the upgrade made the coordinators' catalogs differ
+- [K901](K901-resumed-import-of-0.5.0.md): an import of 0.5.0 was resumed with the new readers
+- [K902](K902-request-above-the-level.md): a request that needs feature level 2 got status 500 at level 1
