@@ -56,7 +56,7 @@ class SlowWorkerTest {
             runBuild(scenario);
             assertThat(listIndexHolders(scenario)).doesNotContain(SLOW_WORKER);
 
-            machine.setDiskSlowdown(1);
+            machine.recoverDisk();
             scenario.scripted.client.sleep(Duration.ofSeconds(10));
             runBuild(scenario);
             assertThat(listIndexHolders(scenario)).contains(SLOW_WORKER);

@@ -82,13 +82,16 @@ public final class Machine {
         wallClockOffsetMillis = offsetMillis;
     }
 
-    /** Multiplies the duration of disk work and of fsync by {@code factor}. A factor of 1 ends the slowed operations too. */
+    /** Multiplies the duration of disk work and of fsync by {@code factor}. Running operations keep their duration. */
     public void setDiskSlowdown(int factor) {
         diskSlowdown = factor;
-        if (factor == 1) {
-            diskRecovery.complete(null);
-            diskRecovery = new CompletableFuture<>();
-        }
+    }
+
+    /** Ends the slowdown, and the operations that it has lengthened. */
+    public void recoverDisk() {
+        diskSlowdown = 1;
+        diskRecovery.complete(null);
+        diskRecovery = new CompletableFuture<>();
     }
 
     /** Returns the future that ends the delay of work of {@code workClass} that starts now, if a slow disk lengthens it. */
