@@ -19,4 +19,8 @@ A conditional `PUT` needs a placeholder, which can itself be late.
 **Limit.** A worker that is paused directly before it creates the temporary file can create that, and its directory, late. It deletes the file at once, unless it is killed first.
 Readers of Parquet ignore the name.
 
+**A bug of this fix.** A server that ignores `x-amz-copy-source` stored empty files with status 200, and the export succeeded. The reproduction script of [K708](K708-s3-error-with-status-200.md) showed it.
+A copy now needs a `CopyObjectResult`. Without one, the worker reads the temporary object and uploads it again, which a pause between those two steps can outlast.
+Refusing such servers was rejected, since 0.5.0 exported to them. `S3ClientTest.copyNeedsTheConfirmationOfTheServer` covers the detection.
+
 **Test.** `LateExportWriteTest` stalls a worker before the creation and before the rename. `ImportIT.exportsToS3AndRestoresOnEitherRoute` covers the copy, without a pause.

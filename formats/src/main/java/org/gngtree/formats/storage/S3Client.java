@@ -10,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * The five operations of S3 that imports and exports need, with path-style addresses and signature version 4. It contacts only the configured
+ * The operations of S3 that imports and exports need, with path-style addresses and signature version 4. It contacts only the configured
  * endpoint: it follows no redirect. A request is repeated if it fails without a reply, with status 429 or 5xx, with the code RequestTimeout, or with an
  * error document under status 200, which S3 sends for a failure after the status line.
  */
@@ -144,9 +145,11 @@ final class S3Client {
         sendRequest(SdkHttpMethod.PUT, location, Map.of(), Map.of(), contents);
     }
 
-    void copyObject(String sourceLocation, String targetLocation) throws IOException {
-        sendRequest(
+    /** Returns false if the server has not confirmed a copy. One that ignores the header stores the empty body, with status 200. */
+    boolean copyObject(String sourceLocation, String targetLocation) throws IOException {
+        Reply reply = sendRequest(
                 SdkHttpMethod.PUT, targetLocation, Map.of(), Map.of("x-amz-copy-source", encodePath(sourceLocation)));
+        return new String(reply.body(), StandardCharsets.UTF_8).contains("<CopyObjectResult");
     }
 
     void deleteObject(String location) throws IOException {

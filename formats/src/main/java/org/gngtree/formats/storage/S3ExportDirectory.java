@@ -57,7 +57,9 @@ public final class S3ExportDirectory implements ExportDirectory {
 
     @Override
     public void renameFile(String temporaryName, String name) throws IOException {
-        client.copyObject(prefix + temporaryName, prefix + name);
+        if (!client.copyObject(prefix + temporaryName, prefix + name)) {
+            writeFile(name, requireFile(temporaryName));
+        }
         deleteFile(temporaryName);
     }
 

@@ -162,6 +162,14 @@ class S3ClientTest {
                 .hasMessageContaining("did not return an S3 listing");
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', false", "<CopyObjectResult><ETag>a</ETag></CopyObjectResult>, true"})
+    void copyNeedsTheConfirmationOfTheServer(String body, boolean isExpectedToCopy) throws IOException {
+        S3Client client = startServer(exchange -> sendReply(exchange, 200, body));
+
+        assertThat(client.copyObject(LOCATION, "s3://bucket/b.csv")).isEqualTo(isExpectedToCopy);
+    }
+
     private S3Client startServer(HttpHandler handler) throws IOException {
         server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", handler);
         server.start();
