@@ -15,7 +15,10 @@ import org.gngtree.cluster.rpc.RpcMethod;
 final class ConnectionWarmer {
     private static final RpcMethod<Boolean, Boolean> PING = RpcMethod.define(
             "query.ping", RpcMethod.Purpose.QUERY, Duration.ofSeconds(5), Boolean.class, Boolean.class);
-    private static final Duration PING_INTERVAL = Duration.ofSeconds(20);
+
+    /** A peer is pinged at a check if it has not replied since the previous one, so no path is idle for over twice this time. */
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
+
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
 
     private final NodeContext node;
@@ -44,9 +47,11 @@ final class ConnectionWarmer {
     private void pingUntilIdle() {
         while (!node.tasks().hasElapsed(lastUseNanoTime, IDLE_TIMEOUT)) {
             List<String> peers = peerSupplier.get();
-            Duration pause = PING_INTERVAL.dividedBy(peers.size() + 1L);
+            Duration pause = CHECK_INTERVAL.dividedBy(peers.size() + 1L);
             for (String peer : peers) {
-                node.peers().startCall(peer, PING, true);
+                if (!node.peers().hasRepliedWithin(peer, CHECK_INTERVAL)) {
+                    node.peers().startCall(peer, PING, true);
+                }
                 node.tasks().sleep(pause);
             }
             node.tasks().sleep(pause);

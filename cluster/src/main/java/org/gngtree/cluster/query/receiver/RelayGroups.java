@@ -16,6 +16,9 @@ import org.gngtree.cluster.catalog.Catalog;
 final class RelayGroups {
     private static final int RELAY_CANDIDATE_COUNT = 2;
 
+    /** Its multiples are spread evenly modulo 1, also those at every n-th node, to which a client may send its queries. */
+    private static final double GOLDEN_RATIO = (Math.sqrt(5) + 1) / 2;
+
     private final List<String> workers;
     private final List<String> localGroup = new ArrayList<>();
     private final Map<String, Integer> groupIndexes = new HashMap<>();
@@ -26,7 +29,7 @@ final class RelayGroups {
         this.workers = workers;
         int workerCount = workers.size();
         int groupCount = (int) Math.ceil(Math.sqrt(workerCount));
-        int localIndex = nodes.indexOf(localName);
+        double relayFraction = nodes.indexOf(localName) * GOLDEN_RATIO % 1;
         for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
             List<String> group =
                     workers.subList(groupIndex * workerCount / groupCount, (groupIndex + 1) * workerCount / groupCount);
@@ -36,7 +39,8 @@ final class RelayGroups {
             if (group.contains(localName)) {
                 localGroup.addAll(group);
             }
-            int firstIndex = group.contains(localName) ? group.indexOf(localName) : localIndex;
+            int firstIndex =
+                    group.contains(localName) ? group.indexOf(localName) : (int) (relayFraction * group.size());
             relaysByGroup.add(Stream.concat(
                             IntStream.range(0, RELAY_CANDIDATE_COUNT)
                                     .mapToObj(step -> group.get(Math.floorMod(firstIndex + step, group.size()))),
