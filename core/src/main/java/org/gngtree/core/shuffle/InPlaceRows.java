@@ -3,6 +3,7 @@ package org.gngtree.core.shuffle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,36 +26,54 @@ public final class InPlaceRows {
         this.windowsByNodeId = windowsByNodeId;
     }
 
-    /** Returns the rows of {@code treeNodeIds} that are in place. */
-    public Selection selectRows(int[] treeNodeIds) {
-        BitSet rows = new BitSet();
+    /** Returns the number of rows of {@code treeNodeIds} that are in place. */
+    public int countRows(int[] treeNodeIds) {
+        int rowCount = 0;
+        for (int treeNodeId : treeNodeIds) {
+            for (Window window : windowsByNodeId.getOrDefault(treeNodeId, List.of())) {
+                rowCount += window.countRows();
+            }
+        }
+        return rowCount;
+    }
+
+    /** Returns those from {@code start} below {@code end}, in file order, of the rows that {@link #countRows} counts. */
+    public Selection selectRows(int[] treeNodeIds, int start, int end) {
         List<Window> windows = Arrays.stream(treeNodeIds)
                 .mapToObj(treeNodeId -> windowsByNodeId.getOrDefault(treeNodeId, List.of()))
                 .flatMap(List::stream)
+                .sorted(Comparator.comparingInt(Window::firstRow))
                 .toList();
-        int[] nodeIdByRow = new int
-                [windows.stream()
-                        .mapToInt(window -> window.firstRow + WINDOW_ROW_COUNT)
-                        .max()
-                        .orElse(0)];
-        for (Window window : windows) {
-            window.markRows(rows, nodeIdByRow);
-        }
-        Selection selection = new Selection(new int[rows.cardinality()], new int[rows.cardinality()]);
-        for (int index = 0, row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1), index++) {
-            selection.rowIndexes[index] = row;
-            selection.treeNodeIds[index] = nodeIdByRow[row];
+        Selection selection = new Selection(new int[end - start], new int[end - start]);
+        int[] nodeIdByOffset = new int[WINDOW_ROW_COUNT];
+        for (int next = 0, position = 0; position < end; ) {
+            int firstRow = windows.get(next).firstRow;
+            int first = next;
+            int rowCount = 0;
+            for (; next < windows.size() && windows.get(next).firstRow == firstRow; next++) {
+                rowCount += windows.get(next).countRows();
+            }
+            if (position + rowCount <= start) {
+                position += rowCount;
+                continue;
+            }
+            long[] words = new long[WINDOW_WORD_COUNT];
+            windows.subList(first, next).forEach(window -> window.markRows(words, nodeIdByOffset));
+            for (int index = 0; index < words.length; index++) {
+                for (long word = words[index]; word != 0 && position < end; word &= word - 1, position++) {
+                    if (position >= start) {
+                        int offset = index * Long.SIZE + Long.numberOfTrailingZeros(word);
+                        selection.rowIndexes[position - start] = firstRow + offset;
+                        selection.treeNodeIds[position - start] = nodeIdByOffset[offset];
+                    }
+                }
+            }
         }
         return selection;
     }
 
     /** Ascending row indexes, and the tree node id of each. */
-    public record Selection(int[] rowIndexes, int[] treeNodeIds) {
-        public Selection sliceRows(int start, int end) {
-            return new Selection(
-                    Arrays.copyOfRange(rowIndexes, start, end), Arrays.copyOfRange(treeNodeIds, start, end));
-        }
-    }
+    public record Selection(int[] rowIndexes, int[] treeNodeIds) {}
 
     /** Receives the tree node ids of a file's rows in order. Not thread-safe. */
     public static final class Builder {
@@ -121,12 +140,19 @@ public final class InPlaceRows {
 
     /** {@code words} has a bit for each row from {@code firstRow} on that belongs to {@code treeNodeId}. */
     private record Window(int treeNodeId, int firstRow, long[] words) {
-        void markRows(BitSet rows, int[] nodeIdByRow) {
+        int countRows() {
+            int rowCount = 0;
+            for (long word : words) {
+                rowCount += Long.bitCount(word);
+            }
+            return rowCount;
+        }
+
+        void markRows(long[] markedWords, int[] nodeIdByOffset) {
             for (int index = 0; index < words.length; index++) {
+                markedWords[index] |= words[index];
                 for (long word = words[index]; word != 0; word &= word - 1) {
-                    int row = firstRow + index * Long.SIZE + Long.numberOfTrailingZeros(word);
-                    rows.set(row);
-                    nodeIdByRow[row] = treeNodeId;
+                    nodeIdByOffset[index * Long.SIZE + Long.numberOfTrailingZeros(word)] = treeNodeId;
                 }
             }
         }

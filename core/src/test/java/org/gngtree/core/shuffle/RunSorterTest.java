@@ -76,10 +76,14 @@ class RunSorterTest {
         assertThat(buffer.getRowCount()).isBetween(rows.getRowCount() / 60, rows.getRowCount() / 10);
         InPlaceRows inPlaceRows = builder.build();
         checkSubtrees(tree, sorter.sortRows(300), (treeNodeIds, collector) -> {
-            InPlaceRows.Selection selection = inPlaceRows.selectRows(treeNodeIds);
-            RowBlock selected = new RowBlock(DIMENSION, 0);
-            selected.addRows(file, selection.rowIndexes(), 0, selection.rowIndexes().length);
-            collector.addRows(selected, selection.treeNodeIds(), 0);
+            int rowCount = inPlaceRows.countRows(treeNodeIds);
+            for (int start = 0; start < rowCount; start += 333) {
+                InPlaceRows.Selection selection =
+                        inPlaceRows.selectRows(treeNodeIds, start, Math.min(rowCount, start + 333));
+                RowBlock selected = new RowBlock(DIMENSION, 0);
+                selected.addRows(file, selection.rowIndexes(), 0, selection.rowIndexes().length);
+                collector.addRows(selected, selection.treeNodeIds(), 0);
+            }
         });
     }
 

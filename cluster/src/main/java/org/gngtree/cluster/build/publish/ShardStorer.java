@@ -82,10 +82,13 @@ final class ShardStorer implements AutoCloseable {
     ShardResult storeShard(
             RowBlockPool pool, Consumer<ShardRows> puller, Function<ShardRows, List<Subtree>> subtreeBuilder) {
         ParentShard parent = request.parent();
-        if (parent != null) {
-            keptCodebooks = services.codebooks.loadEntry(parent.codebooks());
-        }
-        ShardSummary summary = writeShard(pool, puller, subtreeBuilder);
+        CompletableFuture<KeptCodebooks> codebooks = parent == null
+                ? CompletableFuture.completedFuture(keptCodebooks)
+                : node.tasks().forkTask(() -> services.codebooks.loadEntry(parent.codebooks()));
+        ShardSummary summary = writeShard(pool, puller, rows -> {
+            keptCodebooks = Tasks.joinUnwrapped(codebooks);
+            return subtreeBuilder.apply(rows);
+        });
         TemporaryFile file = Objects.requireNonNull(indexFile);
         Blob expectedBlob = request.expectedBlob();
         if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {

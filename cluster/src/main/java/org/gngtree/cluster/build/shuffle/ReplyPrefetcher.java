@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +18,8 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 
 /**
- * Fetches the small replies of a source for all announced shards of this builder in one call. In a rebuild, most sources have only a few rows
- * of each shard. For a pull, a stored reply equals a reply that the network has delayed. See
- * journal/build-barriers.md. Thread-safe.
+ * Lets the first call of a pull to a source also fetch the small replies for this builder's other announced shards. In a rebuild, most sources
+ * have only a few rows of each shard. For a pull, a stored reply equals a reply that the network has delayed. See journal/pull-calls.md. Thread-safe.
  */
 final class ReplyPrefetcher implements Workspace.StageState {
     private static final byte[] NO_REPLY = new byte[0];
@@ -62,76 +62,84 @@ final class ReplyPrefetcher implements Workspace.StageState {
         }
     }
 
-    /** Returns the reply of {@code worker} to {@code request} if it is small. May call the worker, and then throws the error of that call. */
-    Optional<ByteBuffer> fetchSmallReply(String worker, SubtreeRequest request) {
-        if (request.cursor() != null) {
-            return Optional.empty();
-        }
+    /**
+     * Returns the whole reply of {@code worker} to {@code request}, which has no cursor, or empty if that needs a call of its own. May call
+     * the worker, and then throws the error of that call.
+     */
+    Optional<ByteBuffer> fetchWholeReply(String worker, SubtreeRequest request) {
         Source source =
                 new Source(worker, request.job().sourceGeneration(), request.levelCount(), request.partitions());
         Optional<byte[]> covering =
                 node.peers().isAvoided(worker) ? findCoveringMessage(source, request.treeNodeIds()) : Optional.empty();
-        if (covering.isPresent()) {
-            return covering.map(Codec.BULK.decoder());
-        }
-        CompletableFuture<Boolean> callEnd = new CompletableFuture<>();
-        List<Shard> claimed = claimShards(source, request.treeNodeIds(), callEnd);
-        if (!claimed.isEmpty()) {
-            byte[][] messages = new byte[0][];
-            try {
-                List<int[]> nodeIds =
-                        claimed.stream().map(shard -> shard.treeNodeIds).toList();
-                messages = node.peers()
-                        .callNode(
-                                worker,
-                                SmallReplyRequest.METHOD,
-                                new SmallReplyRequest(
-                                        request.job(), request.levelCount(), request.partitions(), nodeIds));
-            } finally {
-                storeMessages(source, claimed, messages);
-                callEnd.complete(true);
-            }
-        }
-        findEntry(source, request.treeNodeIds()).ifPresent(entry -> entry.callEnd.join());
-        return findEntry(source, request.treeNodeIds())
-                .filter(entry -> entry.message.length > 0)
-                .map(entry -> Codec.BULK.decoder().apply(entry.message));
+        return covering.or(() -> fetchMessage(source, request)).map(Codec.BULK.decoder());
     }
 
-    /** Returns the shards for which the caller must ask {@code source}, or none if that is done or would save no call. */
-    private synchronized List<Shard> claimShards(Source source, int[] treeNodeIds, CompletableFuture<Boolean> callEnd) {
-        Shard first = findShard(treeNodeIds).orElse(null);
-        if (first == null
-                || first.entries.containsKey(source)
-                || reservedBytes >= node.memory().getFractionBytes(MemoryPool.PREFETCHED_REPLY_FRACTION)) {
+    private Optional<byte[]> fetchMessage(Source source, SubtreeRequest request) {
+        while (true) {
+            CompletableFuture<byte[]> stored;
+            List<Shard> claimed;
+            synchronized (this) {
+                Shard shard = findShard(request.treeNodeIds()).orElse(null);
+                stored = shard == null ? null : shard.messages.get(source);
+                claimed = shard == null || stored != null ? List.of() : claimShards(source, shard);
+            }
+            if (stored == null) {
+                return claimed.isEmpty() ? Optional.empty() : callSource(source, request, claimed);
+            }
+            if (stored.join().length > 0) {
+                return Optional.of(stored.join());
+            }
+        }
+    }
+
+    /** Returns the other shards for which the pull of {@code pulled} must ask {@code source}. */
+    private List<Shard> claimShards(Source source, Shard pulled) {
+        pulled.excludedSources.add(source);
+        if (reservedBytes >= node.memory().getFractionBytes(MemoryPool.PREFETCHED_REPLY_FRACTION)) {
             return List.of();
         }
-        List<Shard> claimed = Stream.concat(Stream.of(first), shards.values().stream())
-                .distinct()
-                .filter(shard -> !shard.entries.containsKey(source))
+        List<Shard> claimed = shards.values().stream()
+                .filter(shard -> !shard.excludedSources.contains(source) && !shard.messages.containsKey(source))
                 .toList();
-        if (claimed.size() == 1) {
-            return List.of();
-        }
-        claimed.forEach(shard -> shard.entries.put(source, new Entry(callEnd, NO_REPLY)));
+        claimed.forEach(shard -> shard.messages.put(source, new CompletableFuture<>()));
         return claimed;
     }
 
-    /** Without {@code messages}, a later request asks again. */
-    private synchronized void storeMessages(Source source, List<Shard> claimed, byte[][] messages) {
-        for (int index = 0; index < claimed.size(); index++) {
-            Shard shard = claimed.get(index);
-            if (messages.length == 0) {
-                shard.entries.remove(source);
-            } else if (shards.containsKey(shard.treeNodeIds[0])) {
-                byte[] message = messages[index];
-                long byteCount = ENTRY_OVERHEAD_BYTES + (long) message.length;
-                if (reservation.tryResize(reservedBytes + byteCount)) {
-                    reservedBytes += byteCount;
-                    shard.reservedBytes += byteCount;
-                    shard.entries.computeIfPresent(source, (_, entry) -> new Entry(entry.callEnd, message));
-                }
+    private Optional<byte[]> callSource(Source source, SubtreeRequest request, List<Shard> claimed) {
+        List<int[]> nodeIds = Stream.concat(
+                        Stream.of(request.treeNodeIds()), claimed.stream().map(shard -> shard.treeNodeIds))
+                .toList();
+        byte[][] messages = new byte[0][];
+        try {
+            messages = node.peers()
+                    .callNode(
+                            source.worker,
+                            SmallReplyRequest.METHOD,
+                            new SmallReplyRequest(request.job(), request.levelCount(), request.partitions(), nodeIds));
+        } finally {
+            for (int index = 0; index < claimed.size(); index++) {
+                storeMessage(source, claimed.get(index), messages.length == 0 ? NO_REPLY : messages[index + 1]);
             }
+        }
+        return Arrays.stream(messages).findFirst().filter(message -> message.length > 0);
+    }
+
+    /** Without a {@code message}, a later call asks again. */
+    private synchronized void storeMessage(Source source, Shard shard, byte[] message) {
+        CompletableFuture<byte[]> stored = Objects.requireNonNull(shard.messages.get(source));
+        long byteCount = ENTRY_OVERHEAD_BYTES + (long) message.length;
+        if (message.length > 0
+                && shards.containsKey(shard.treeNodeIds[0])
+                && reservation.tryResize(reservedBytes + byteCount)) {
+            reservedBytes += byteCount;
+            shard.reservedBytes += byteCount;
+            stored.complete(message);
+        } else {
+            shard.messages.remove(source);
+            if (message.length > 0) {
+                shard.excludedSources.add(source);
+            }
+            stored.complete(NO_REPLY);
         }
     }
 
@@ -141,14 +149,11 @@ final class ReplyPrefetcher implements Workspace.StageState {
      */
     private synchronized Optional<byte[]> findCoveringMessage(Source source, int[] treeNodeIds) {
         return findShard(treeNodeIds).stream()
-                .flatMap(shard -> shard.entries.entrySet().stream())
-                .filter(entry -> entry.getKey().covers(source) && entry.getValue().message.length > 0)
-                .map(entry -> entry.getValue().message)
+                .flatMap(shard -> shard.messages.entrySet().stream())
+                .filter(entry ->
+                        entry.getKey().covers(source) && entry.getValue().isDone())
+                .map(entry -> entry.getValue().join())
                 .findFirst();
-    }
-
-    private synchronized Optional<Entry> findEntry(Source source, int[] treeNodeIds) {
-        return findShard(treeNodeIds).map(shard -> shard.entries.get(source));
     }
 
     private Optional<Shard> findShard(int[] treeNodeIds) {
@@ -172,12 +177,15 @@ final class ReplyPrefetcher implements Workspace.StageState {
         }
     }
 
-    /** {@code message} is empty until {@code callEnd} completes, and stays so if the reply is large. */
-    private record Entry(CompletableFuture<Boolean> callEnd, byte[] message) {}
-
     private static final class Shard {
         private final int[] treeNodeIds;
-        private final Map<Source, Entry> entries = new LinkedHashMap<>();
+
+        /** The replies that are stored or being fetched. */
+        private final Map<Source, CompletableFuture<byte[]>> messages = new LinkedHashMap<>();
+
+        /** The sources that no other pull asks for this shard: its own pull has called them, or their reply found no memory. */
+        private final Set<Source> excludedSources = new HashSet<>();
+
         private long reservedBytes;
 
         Shard(int[] treeNodeIds) {

@@ -6,7 +6,7 @@ import org.gngtree.cluster.rpc.RpcMethod;
 
 /**
  * One {@link SubtreeRequest} for each element of {@code shards}, which holds its tree node ids. The source answers only those whose whole
- * reply is small.
+ * reply fits: one transfer for the first, and a fraction of one for all others.
  */
 record SmallReplyRequest(BuildJob job, int levelCount, List<Integer> partitions, List<int[]> shards)
         implements BuildJob.Request {

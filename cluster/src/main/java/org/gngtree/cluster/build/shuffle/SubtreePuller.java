@@ -123,6 +123,7 @@ final class SubtreePuller {
             Workspace workspace, SubtreeRequest pull, String worker, List<Integer> partitions, SubtreeSink sink) {
         SubtreeReply.Cursor cursor = null;
         boolean wasSorting = false;
+        boolean hasDelivered = false;
         for (List<Integer> missing = sink.listUnfinishedPartitions(partitions);
                 !missing.isEmpty();
                 missing = sink.listUnfinishedPartitions(partitions)) {
@@ -130,7 +131,7 @@ final class SubtreePuller {
                     new SubtreeRequest(pull.job(), pull.levelCount(), missing, pull.treeNodeIds(), cursor);
             SubtreeReply reply = worker.equals(node.getName())
                     ? localSource.serveLocally(workspace, request, sink)
-                    : callSource(workspace, worker, request, sink);
+                    : callSource(workspace, worker, request, hasDelivered, sink);
             sink.finishPartitions(reply.finishedPartitions());
             if (reply.equals(SubtreeReply.SORTING)) {
                 checkSortingSource(workspace, worker, request);
@@ -141,14 +142,17 @@ final class SubtreePuller {
                 wasSorting = true;
             } else {
                 cursor = reply.cursor();
+                hasDelivered = true;
             }
         }
     }
 
-    private SubtreeReply callSource(Workspace workspace, String worker, SubtreeRequest request, SubtreeSink sink) {
-        ByteBuffer message = ReplyPrefetcher.getInstance(node, workspace)
-                .fetchSmallReply(worker, request)
-                .orElseGet(() -> node.peers().callNode(worker, SubtreeRequest.METHOD, request));
+    private SubtreeReply callSource(
+            Workspace workspace, String worker, SubtreeRequest request, boolean hasDelivered, SubtreeSink sink) {
+        Optional<ByteBuffer> wholeReply = hasDelivered
+                ? Optional.empty()
+                : ReplyPrefetcher.getInstance(node, workspace).fetchWholeReply(worker, request);
+        ByteBuffer message = wholeReply.orElseGet(() -> node.peers().callNode(worker, SubtreeRequest.METHOD, request));
         SubtreeReply reply = SubtreeReply.readFrom(message);
         sink.startPartitions(reply.startedPartitions());
         sink.addSegments(message);

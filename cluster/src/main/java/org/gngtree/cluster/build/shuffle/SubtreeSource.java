@@ -9,16 +9,18 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.attributes.PayloadSize;
@@ -26,23 +28,23 @@ import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shuffle.InPlaceRows;
 import org.gngtree.core.shuffle.RowSegments;
-import org.gngtree.core.tree.NodeOrder;
 
 /** A worker's side of a pull: it serves the rows of some subtrees from its runs and row files. Thread-safe. */
 final class SubtreeSource {
     private static final Duration MAX_SORT_WAIT = Duration.ofSeconds(5);
 
-    /** A reply is small up to a transfer divided by this: 16 KiB by default. */
-    private static final int SMALL_REPLIES_PER_TRANSFER = 128;
+    /** The replies that one call fetches in advance have at most a transfer divided by this: 256 KiB by default. */
+    private static final int PREFETCHES_PER_TRANSFER = 8;
 
-    /** The small replies of one call have at most the bytes of this many of the largest. */
-    private static final int MAX_SMALL_REPLY_COUNT = 16;
+    /** Reads of row files compete with the build for the processor, so they leave some of the {@link Rpc#produceBulkReply} permits to copies. */
+    private static final int MAX_FILE_READ_COUNT = 6;
 
     /** Bounds the payloads that a local pull decodes at once. */
     private static final int MAX_PIECE_TRANSFER_COUNT = 4;
 
     private final NodeContext node;
     private final RunStores stores;
+    private final Semaphore fileReadPermits = new Semaphore(MAX_FILE_READ_COUNT, /* fair= */ true);
 
     SubtreeSource(NodeContext node, Workspaces workspaces, RunStores stores) {
         this.node = node;
@@ -71,63 +73,71 @@ final class SubtreeSource {
     private ByteBuffer createReply(Workspace workspace, SubtreeRequest request) {
         RunStore store = stores.getStore(workspace, request.job(), request.levelCount());
         Page page = planPage(workspace, store, request, node.settings().transferBytes());
-        return node.rpc().produceBulkReply(() -> {
-            RowSegments.Encoder encoder =
-                    new RowSegments.Encoder(workspace.getInput().dimension());
-            List<Segments> copies = new ArrayList<>();
-            for (Piece piece : page.pieces) {
-                switch (piece) {
-                    case Segments segments -> copies.add(segments);
-                    case FileRows rows -> {
-                        encoder.reserveRows(rows.selection.rowIndexes().length);
-                        readRows(workspace, request.job(), rows, (block, treeNodeIds, offset) -> {
-                            for (int row = 0; row < block.getRowCount(); row++) {
-                                encoder.addRow(block, row, treeNodeIds[offset + row]);
-                            }
-                        });
-                    }
-                }
-            }
-            ByteBuffer encodedRows = encoder.finishSegment();
-            int size = encodedRows.remaining()
-                    + copies.stream().mapToInt(Segments::byteCount).sum();
-            return readSegments(store, copies, page.header.allocateMessage(size).put(encodedRows));
-        });
+        return produceReply(page, () -> encodePage(workspace, request.job(), store, page));
     }
 
+    /** Returns the whole reply of the first shard if it is one page, and of each further shard that needs no row file and is within the limit. */
     private byte[][] createSmallReplies(Workspace workspace, SmallReplyRequest request) {
         RunStore store = stores.getStore(workspace, request.job(), request.levelCount());
         if (!request.partitions().stream()
                 .allMatch(index -> store.startPartition(request.job(), index).isDone())) {
             return new byte[0][];
         }
-        int maxBytes = node.settings().transferBytes() / SMALL_REPLIES_PER_TRANSFER;
-        long spareBytes = (long) MAX_SMALL_REPLY_COUNT * maxBytes;
-        List<Optional<Page>> pages = new ArrayList<>();
+        int transferBytes = node.settings().transferBytes();
+        int spareBytes = transferBytes / PREFETCHES_PER_TRANSFER;
+        List<Page> pages = new ArrayList<>();
         for (int[] treeNodeIds : request.shards()) {
-            Page page = planPage(
-                    workspace,
-                    store,
-                    request.selectShard(treeNodeIds),
-                    node.settings().transferBytes());
-            boolean isSmall = page.header.finishedPartitions().size()
+            Page page = planPage(workspace, store, request.selectShard(treeNodeIds), transferBytes);
+            boolean isIncluded = page.header.finishedPartitions().size()
                             == request.partitions().size()
-                    && page.countBytes() <= Math.min(maxBytes, spareBytes)
-                    && page.pieces.stream().allMatch(Segments.class::isInstance);
-            spareBytes -= isSmall ? page.countBytes() : 0;
-            pages.add(isSmall ? Optional.of(page) : Optional.empty());
+                    && (pages.isEmpty() || (!page.readsRowFile() && page.countBytes() <= spareBytes));
+            spareBytes -= isIncluded && !pages.isEmpty() ? page.countBytes() : 0;
+            pages.add(isIncluded ? page : Page.OMITTED);
         }
-        return node.rpc()
-                .produceBulkReply(() -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
-                    byte[][] messages = new byte[pages.size()][0];
-                    for (int index = 0; index < messages.length; index++) {
-                        if (pages.get(index).isPresent()) {
-                            messages[index] =
-                                    encodeSegments(store, pages.get(index).orElseThrow());
-                        }
+        Page first = pages.getFirst();
+        return produceReply(first, () -> {
+            byte[][] messages = new byte[pages.size()][0];
+            if (first.readsRowFile()) {
+                messages[0] = Codec.BULK.encoder().apply(encodePage(workspace, request.job(), store, first));
+            }
+            return node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+                for (int index = first.readsRowFile() ? 1 : 0; index < messages.length; index++) {
+                    if (!pages.get(index).equals(Page.OMITTED)) {
+                        messages[index] = encodeSegments(store, pages.get(index));
                     }
-                    return messages;
-                }));
+                }
+                return messages;
+            });
+        });
+    }
+
+    private <R> R produceReply(Page page, Supplier<R> producer) {
+        return page.readsRowFile()
+                ? Tasks.runWithPermit(fileReadPermits, () -> node.rpc().produceBulkReply(producer))
+                : node.rpc().produceBulkReply(producer);
+    }
+
+    private ByteBuffer encodePage(Workspace workspace, BuildJob job, RunStore store, Page page) {
+        RowSegments.Encoder encoder =
+                new RowSegments.Encoder(workspace.getInput().dimension());
+        List<Segments> copies = new ArrayList<>();
+        for (Piece piece : page.pieces) {
+            switch (piece) {
+                case Segments segments -> copies.add(segments);
+                case FileRows rows -> {
+                    encoder.reserveRows(rows.end - rows.start);
+                    readRows(workspace, job, rows, (block, treeNodeIds, offset) -> {
+                        for (int row = 0; row < block.getRowCount(); row++) {
+                            encoder.addRow(block, row, treeNodeIds[offset + row]);
+                        }
+                    });
+                }
+            }
+        }
+        ByteBuffer encodedRows = encoder.finishSegment();
+        int size = encodedRows.remaining()
+                + copies.stream().mapToInt(Segments::byteCount).sum();
+        return readSegments(store, copies, page.header.allocateMessage(size).put(encodedRows));
     }
 
     /** Returns the bulk message of a page that has only {@link Segments}. Call it from a unit of work. */
@@ -148,10 +158,12 @@ final class SubtreeSource {
         // Serving the runs that are ready would take the processor from the sort, for which every builder waits.
         if (!node.tasks()
                 .awaitDone(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)), MAX_SORT_WAIT)) {
-            return new Page(SubtreeReply.SORTING, List.of());
+            return Page.OMITTED;
         }
         Map<Long, StoredRun> runs = new LinkedHashMap<>();
         futures.stream().map(Tasks::joinUnwrapped).forEach(run -> runs.put(run.id(), run));
+        int[] ranks = store.getOrder().listRanks(request.treeNodeIds(), request.treeNodeIds().length);
+        Arrays.sort(ranks);
         Set<Integer> requested = new HashSet<>(request.partitions());
         List<Integer> started = new ArrayList<>();
         List<Integer> finished = new ArrayList<>();
@@ -166,8 +178,7 @@ final class SubtreeSource {
             if (firstIndex == 0) {
                 started.addAll(run.members().keySet());
             }
-            List<Piece> pieces =
-                    listPieces(workspace, request.job(), store.getOrder(), run, request.treeNodeIds(), maxBytes);
+            List<Piece> pieces = listPieces(workspace, request.job(), run, request.treeNodeIds(), ranks, maxBytes);
             for (int index = firstIndex; index < pieces.size(); index++) {
                 if (byteCount >= maxBytes) {
                     return new Page(
@@ -185,10 +196,8 @@ final class SubtreeSource {
 
     /** The list does not depend on the requested partitions, so that a cursor stays valid when other workers have delivered some. */
     private List<Piece> listPieces(
-            Workspace workspace, BuildJob job, NodeOrder order, StoredRun run, int[] treeNodeIds, int maxBytes) {
+            Workspace workspace, BuildJob job, StoredRun run, int[] treeNodeIds, int[] ranks, int maxBytes) {
         List<Piece> pieces = new ArrayList<>();
-        int[] ranks = order.listRanks(treeNodeIds, treeNodeIds.length);
-        Arrays.sort(ranks);
         List<SegmentFile.Location> locations = run.locateRows(ranks);
         for (int start = 0, end = 0; start < locations.size(); start = end) {
             int byteCount = 0;
@@ -199,7 +208,9 @@ final class SubtreeSource {
         }
 
         run.members().forEach((partitionIndex, member) -> {
-            if (member.inPlaceRows() != null) {
+            InPlaceRows rows = member.inPlaceRows();
+            int rowCount = rows == null ? 0 : rows.countRows(treeNodeIds);
+            if (rows != null && rowCount > 0) {
                 long payloadRowBytes = estimatePayloadRowBytes(workspace, job, partitionIndex);
                 int rowBytes = (int) (BuildSizing.estimateEncodedBytes(
                                 1, workspace.getInput().dimension())
@@ -210,10 +221,9 @@ final class SubtreeSource {
                                 (long) MAX_PIECE_TRANSFER_COUNT
                                         * node.settings().transferBytes(),
                                 Math.max(1, payloadRowBytes)));
-                InPlaceRows.Selection rows = member.inPlaceRows().selectRows(treeNodeIds);
-                for (int start = 0; start < rows.rowIndexes().length; start += maxRowCount) {
-                    int end = Math.min(rows.rowIndexes().length, start + maxRowCount);
-                    pieces.add(new FileRows(partitionIndex, rows.sliceRows(start, end), (end - start) * rowBytes));
+                for (int start = 0; start < rowCount; start += maxRowCount) {
+                    int end = Math.min(rowCount, start + maxRowCount);
+                    pieces.add(new FileRows(partitionIndex, rows, treeNodeIds, start, end, (end - start) * rowBytes));
                 }
             }
         });
@@ -239,13 +249,14 @@ final class SubtreeSource {
     }
 
     private static void readRows(Workspace workspace, BuildJob job, FileRows rows, RowVisitor visitor) {
+        InPlaceRows.Selection selection = rows.rows.selectRows(rows.treeNodeIds, rows.start, rows.end);
         AtomicInteger offset = new AtomicInteger();
         workspace
                 .openPartition(job, rows.partitionIndex)
                 .readRows(
-                        rows.selection.rowIndexes(),
+                        selection.rowIndexes(),
                         block -> visitor.visitRows(
-                                block, rows.selection.treeNodeIds(), offset.getAndAdd(block.getRowCount())));
+                                block, selection.treeNodeIds(), offset.getAndAdd(block.getRowCount())));
     }
 
     /** Receives a block whose row i belongs to {@code treeNodeIds[offset + i]}. */
@@ -255,6 +266,12 @@ final class SubtreeSource {
     }
 
     private record Page(SubtreeReply header, List<Piece> pieces) {
+        static final Page OMITTED = new Page(SubtreeReply.SORTING, List.of());
+
+        boolean readsRowFile() {
+            return pieces.stream().anyMatch(FileRows.class::isInstance);
+        }
+
         int countBytes() {
             return pieces.stream().mapToInt(Piece::byteCount).sum();
         }
@@ -267,5 +284,7 @@ final class SubtreeSource {
 
     private record Segments(StoredRun run, List<SegmentFile.Location> locations, int byteCount) implements Piece {}
 
-    private record FileRows(int partitionIndex, InPlaceRows.Selection selection, int byteCount) implements Piece {}
+    /** The result of {@link InPlaceRows#selectRows}, which is computed only for the pieces that are read. */
+    private record FileRows(int partitionIndex, InPlaceRows rows, int[] treeNodeIds, int start, int end, int byteCount)
+            implements Piece {}
 }

@@ -1,0 +1,19 @@
+# Fewer and cheaper calls for a rebuild's pulls
+
+**Problem.** At 400 workers a builder needs a few rows from nearly every source, for each of about ten shards. A call costs 1 to 2 ms of the core on each side, as much as 100 to 200 KB
+of data. The [small replies](build-barriers.md#small-replies) covered only those below 16 KiB, so each larger one took a call of its own, and for a first shard two in series.
+
+| Change | Its own gain |
+|---|---|
+| A pull's first call to a source returns its whole reply, up to one transfer, and the replies of the next shards that fit 256 KiB together. Omitted ones are requested again with the next call. The limit of 16 KiB is gone | 455, 420, 428 calls fell to 262, 278, 254 for 146 shards (`PullCallTest`, simulated, three seeds) |
+| A page counts the rows of a row file by their bits, and selects only those that it sends. Before, each page of 2 MB selected all rows of all slices | A moved shard of 60 pages selects its rows once instead of about 30 times (calculated) |
+| At most six of the eight bulk replies in production read row files, at the priority of the build. Copies, patches and blob pieces no longer wait behind them | Not timed |
+| The parent's codebooks are fetched during the pull, not before it | One serial call per shard (calculated) |
+
+No message changed. A source of 0.5.0 omits a first reply above 16 KiB, and the builder then makes an ordinary call.
+
+| Rejected | Reason |
+|---|---|
+| Returning the first page of a longer reply too | A builder of 0.5.0 would take that stored page again and again from an avoided worker |
+| Fetching up to 2 MB in advance from each source | The first shard of every builder waits for the slowest source, which would have to send most of its night's rows first |
+| Calling all sources at once, and limiting only the large replies | The wait for that limit would count as the source's delay, which is the evidence for replacing it |
