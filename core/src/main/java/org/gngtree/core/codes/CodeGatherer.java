@@ -62,7 +62,11 @@ public final class CodeGatherer {
                 for (int row = 0; row < BLOCK_ROW_COUNT; row++) {
                     usedCells |= 1L << CELL_OF_BYTE[Byte.toUnsignedInt(firstStage[offset + row])];
                 }
-                segment.setCellRange(block, axis, usedCells);
+                segment.setCellRange(
+                        block,
+                        axis,
+                        Long.numberOfTrailingZeros(usedCells),
+                        Long.SIZE - 1 - Long.numberOfLeadingZeros(usedCells));
             }
         }
     }

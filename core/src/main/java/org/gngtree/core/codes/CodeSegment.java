@@ -195,10 +195,10 @@ public final class CodeSegment {
     }
 
     /** Sets one axis of a block's box from the mask {@code usedCells}. */
-    void setCellRange(int block, int axis, long usedCells) {
+    void setCellRange(int block, int axis, int minCell, int maxCell) {
         int offset = 2 * axis * blockCount + block;
-        boxes[offset] = (byte) Long.numberOfTrailingZeros(usedCells);
-        boxes[offset + blockCount] = (byte) (Long.SIZE - 1 - Long.numberOfLeadingZeros(usedCells));
+        boxes[offset] = (byte) minCell;
+        boxes[offset + blockCount] = (byte) maxCell;
     }
 
     /** Rearranges the complete columns. */
@@ -261,7 +261,7 @@ public final class CodeSegment {
         axisErrors[row] = encodeError(error);
     }
 
-    private static byte encodeError(float error) {
+    static byte encodeError(float error) {
         int code = (Float.floatToRawIntBits(error) >> ERROR_SHIFT) + 1 - ERROR_BASE;
         return (byte) Math.min(Math.max(code, 0), INFINITE_ERROR);
     }

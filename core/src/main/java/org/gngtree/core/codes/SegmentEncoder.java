@@ -11,7 +11,7 @@ import org.gngtree.core.kernel.Kernels;
 
 /** Encodes a segment one block at a time, with a shared codebook or with a normalization and a grid that it fits to a sample. */
 public final class SegmentEncoder {
-    private static final BlockKernels KERNELS = BlockKernels.SELECTED;
+    private static final EncoderKernels KERNELS = EncoderKernels.SELECTED;
     private static final int ROWS_PER_SAMPLE_ROW = 16;
     private static final int MIN_SAMPLE_ROW_COUNT = 256;
     private static final int MAX_SAMPLE_ROW_COUNT = 1024;
@@ -19,19 +19,24 @@ public final class SegmentEncoder {
     /** A grid that is fitted to normally distributed rows has a third of this {@link #measureRelativeError}. */
     private static final double MAX_RELATIVE_ERROR = 0.06;
 
+    /** Exceeds the relative difference between the roots of two float32 sums of the same 2,048 squares. */
+    private static final float SUM_MARGIN = 0x1p-12f;
+
     private final CodeSegment segment;
     private final int dimension;
     private final boolean isExactInFloat32;
+    /** The rows of the current block. */
     private final float[] normalizedRows;
-    private final float[] normalizedColumns;
-    private final float[] rotated;
+    /** For each group of axes, the rotated rows of the block, and after quantization the offsets of their decoded points. */
+    private final float[][] tiles;
+
+    private final EncoderKernels.Cells cells = new EncoderKernels.Cells();
     private final float[] squaredErrors = new float[BLOCK_ROW_COUNT];
     private final byte[] unpackedCodes = new byte[BLOCK_ROW_COUNT];
     private final float[] axisErrors = new float[BLOCK_ROW_COUNT];
-    private final float[] cells = new float[BLOCK_ROW_COUNT];
+    private final int[] rowOffsets = new int[EncoderKernels.MULTIPLIED_ROW_COUNT];
     private final RowSorter sorter = new RowSorter();
-
-    /** The offsets of a block's decoded points from its rows, along the input axes. Empty unless the segment gets axis errors. */
+    /** A tile of the offsets of decoded points from their rows, along the input axes. Empty unless the segment gets axis errors. */
     private float[] inputOffsets = {};
 
     private int addedRowCount;
@@ -41,8 +46,7 @@ public final class SegmentEncoder {
         dimension = segment.basis.dimension;
         isExactInFloat32 = segment.normalization.isExactInFloat32();
         normalizedRows = new float[dimension * BLOCK_ROW_COUNT];
-        normalizedColumns = new float[normalizedRows.length];
-        rotated = new float[segment.stageCount * STAGE_AXIS_COUNT * BLOCK_ROW_COUNT];
+        tiles = new float[Math.ceilDiv(dimension, GROUP_AXIS_COUNT)][EncoderKernels.TILE_SIZE];
     }
 
     /** Starts the segment of 1 to {@link CodeSegment#MAX_ROW_COUNT} {@code rowIndexes}. It reads only a sample of these rows. */
@@ -79,7 +83,7 @@ public final class SegmentEncoder {
         double[] squaredDistances = new double[sampleRows.length];
         float[] values = sample.getValues();
         for (int row = 0; row < sampleRows.length; row++) {
-            squaredErrors[row] = encoder.squaredErrors[BlockKernels.getLane(row)];
+            squaredErrors[row] = encoder.computeSquaredError(row);
             float[] vector = Arrays.copyOfRange(values, row * encoder.dimension, (row + 1) * encoder.dimension);
             squaredDistances[row] = ReferenceDistance.computeSquaredDistance(
                     vector, values, (row + sampleRows.length / 2) % sampleRows.length * encoder.dimension);
@@ -92,7 +96,7 @@ public final class SegmentEncoder {
 
     /** Makes the segment store {@link CodeSegment#getAxisErrorBytes}, which takes a second rotation. Call it before {@link #addRows}. */
     public void enableAxisErrors() {
-        inputOffsets = new float[rotated.length];
+        inputOffsets = new float[EncoderKernels.TILE_SIZE];
         segment.allocateAxisErrors();
     }
 
@@ -101,7 +105,7 @@ public final class SegmentEncoder {
         for (int row = 0; row < rows.getRowCount(); row++) {
             // Copies of the segment's last row fill its block.
             do {
-                loadRow(rows, row, BlockKernels.getLane(addedRowCount++ % BLOCK_ROW_COUNT));
+                loadRow(rows, row, addedRowCount++ % BLOCK_ROW_COUNT);
             } while (addedRowCount >= segment.getRowCount() && addedRowCount % BLOCK_ROW_COUNT != 0);
             if (addedRowCount % BLOCK_ROW_COUNT == 0) {
                 encodeBlock(addedRowCount / BLOCK_ROW_COUNT - 1);
@@ -112,7 +116,8 @@ public final class SegmentEncoder {
     /** Returns the {@code rowIndexes} of {@code rows} in the order in which the next {@link #addRows} should receive them. */
     public int[] sortRows(RowBlock rows, int[] rowIndexes) {
         float[] points = sorter.allocatePoints(rowIndexes.length);
-        int[] rowOffsets = new int[BlockKernels.PROJECTED_ROW_COUNT];
+        var projection =
+                new EncoderKernels.Matrix(segment.basis.weights, 0, segment.basis.getGroupEnd(0), STAGE_AXIS_COUNT);
         for (int start = 0; start < rowIndexes.length; start += rowOffsets.length) {
             if (start % Kernels.PREFETCH_ROW_COUNT == 0) {
                 Kernels.prefetchRows(
@@ -126,7 +131,8 @@ public final class SegmentEncoder {
                 rowOffsets[index] = rowIndexes[Math.min(rowIndexes.length - 1, start + index)] * dimension;
             }
             // The rows are not normalized, since an overflow only worsens their order.
-            KERNELS.projectRows(segment.basis, rows.getValues(), rowOffsets, points, start * STAGE_AXIS_COUNT);
+            KERNELS.multiplyRows(
+                    projection, rows.getValues(), rowOffsets, points, start * STAGE_AXIS_COUNT, STAGE_AXIS_COUNT);
         }
         int[] order = sorter.sortRows(rowIndexes.length, addedRowCount);
         for (int position = 0; position < order.length; position++) {
@@ -145,12 +151,14 @@ public final class SegmentEncoder {
         float[] maxSquares = new float[dimension];
         for (int start = 0; start < sampleRows.length; start += BLOCK_ROW_COUNT) {
             int rowCount = Math.min(BLOCK_ROW_COUNT, sampleRows.length - start);
-            for (int lane = 0; lane < rowCount; lane++) {
-                loadRow(rows, sampleRows[start + lane], lane);
+            for (int row = 0; row < rowCount; row++) {
+                loadRow(rows, sampleRows[start + row], row);
             }
-            rotateBlock();
-            for (int lane = 0; lane < rowCount; lane++) {
-                addSquares(lane, squareSums, maxSquares);
+            for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
+                rotateGroup(firstAxis);
+            }
+            for (int row = 0; row < rowCount; row++) {
+                addSquares(row, squareSums, maxSquares);
             }
         }
         for (int axis = 0; axis < dimension; axis++) {
@@ -158,57 +166,95 @@ public final class SegmentEncoder {
         }
     }
 
-    private void addSquares(int lane, float[] squareSums, float[] maxSquares) {
+    private void addSquares(int row, float[] squareSums, float[] maxSquares) {
         for (int axis = 0; axis < dimension; axis++) {
-            float coordinate = rotated[axis * BLOCK_ROW_COUNT + lane];
+            float coordinate = getTileValue(row, axis);
             squareSums[axis] += coordinate * coordinate;
             maxSquares[axis] = Math.max(maxSquares[axis], coordinate * coordinate);
         }
     }
 
+    private float getTileValue(int row, int axis) {
+        return tiles[axis / GROUP_AXIS_COUNT][row * GROUP_AXIS_COUNT + axis % GROUP_AXIS_COUNT];
+    }
+
     private void encodeBlock(int block) {
+        Arrays.fill(squaredErrors, 0);
+        Arrays.fill(axisErrors, 0);
+        for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
+            encodeGroup(block, firstAxis);
+        }
         int firstRow = block * BLOCK_ROW_COUNT;
         int rowCount = Math.min(BLOCK_ROW_COUNT, segment.getRowCount() - firstRow);
-        rotateBlock();
-        Arrays.fill(squaredErrors, 0);
-        for (int axis = 0; axis < dimension; axis++) {
-            KERNELS.quantizeColumn(segment.grid, axis, rotated, cells, squaredErrors);
-            storeColumn(block, axis);
-            if (axis < STAGE_AXIS_COUNT) {
-                storeCellRange(block, axis);
-            }
-        }
         for (int row = 0; row < rowCount; row++) {
-            segment.setError(firstRow + row, (float) Math.sqrt(squaredErrors[BlockKernels.getLane(row)]));
-        }
-        if (inputOffsets.length > 0) {
-            multiplyColumns(segment.basis.inverseWeights, rotated, inputOffsets);
-            KERNELS.findMaxMagnitudes(inputOffsets, dimension, axisErrors);
-            for (int row = 0; row < rowCount; row++) {
-                segment.setAxisError(firstRow + row, axisErrors[BlockKernels.getLane(row)]);
+            segment.setError(firstRow + row, resolveError(row));
+            if (inputOffsets.length > 0) {
+                segment.setAxisError(firstRow + row, axisErrors[row]);
             }
         }
     }
 
-    private void loadRow(RowBlock rows, int row, int lane) {
+    private void encodeGroup(int block, int firstAxis) {
+        int axisCount = segment.basis.getGroupEnd(firstAxis) - firstAxis;
+        float[] tile = rotateGroup(firstAxis);
+        KERNELS.quantizeTile(segment.grid, firstAxis, axisCount, tile, cells);
+        KERNELS.addSquares(tile, squaredErrors);
+        if (inputOffsets.length > 0) {
+            // In a partial group, the unused axes keep offsets of the previous group, which raise no maximum.
+            multiplyBlock(segment.basis.inverseWeights, firstAxis, tile, 0, GROUP_AXIS_COUNT, inputOffsets);
+            KERNELS.raiseMagnitudes(inputOffsets, axisErrors);
+        }
+        for (int axis = firstAxis; axis < firstAxis + axisCount; axis++) {
+            storeColumn(block, axis);
+        }
+    }
 
+    /** Returns a value with the error byte of the root of {@link #computeSquaredError}, which it calls only near a boundary between two bytes. */
+    private float resolveError(int row) {
+        float estimate = (float) Math.sqrt(squaredErrors[row]);
+        return CodeSegment.encodeError(estimate * (1 - SUM_MARGIN))
+                        == CodeSegment.encodeError(estimate * (1 + SUM_MARGIN))
+                ? estimate
+                : (float) Math.sqrt(computeSquaredError(row));
+    }
+
+    /** Sums in axis order, which defines the stored error on every machine. */
+    private float computeSquaredError(int row) {
+        float sum = 0;
+        for (int axis = 0; axis < dimension; axis++) {
+            float offset = getTileValue(row, axis);
+            sum = Math.fma(offset, offset, sum);
+        }
+        return sum;
+    }
+
+    private void loadRow(RowBlock rows, int row, int rowInBlock) {
         if (isExactInFloat32) {
             KERNELS.normalizeRow(
-                    segment.normalization, rows.getValues(), row * dimension, normalizedRows, lane * dimension);
+                    segment.normalization, rows.getValues(), row * dimension, normalizedRows, rowInBlock * dimension);
         } else {
-            segment.normalization.normalizeRow(rows.getValues(), row * dimension, normalizedRows, lane * dimension);
+            segment.normalization.normalizeRow(
+                    rows.getValues(), row * dimension, normalizedRows, rowInBlock * dimension);
         }
     }
 
-    private void rotateBlock() {
-        KERNELS.transposeBlock(normalizedRows, normalizedColumns);
-        multiplyColumns(segment.basis.weights, normalizedColumns, rotated);
+    /** Fills and returns the tile of the group at {@code firstAxis}. */
+    private float[] rotateGroup(int firstAxis) {
+        float[] tile = tiles[firstAxis / GROUP_AXIS_COUNT];
+        multiplyBlock(segment.basis.weights, firstAxis, normalizedRows, firstAxis, dimension, tile);
+        return tile;
     }
 
-    private void multiplyColumns(float[] weights, float[] columns, float[] products) {
-        for (int output = 0; output < dimension; output += BlockKernels.OUTPUT_COUNT) {
-            int firstAxis = output - output % GROUP_AXIS_COUNT;
-            KERNELS.rotateColumns(weights, columns, firstAxis, segment.basis.getGroupEnd(firstAxis), output, products);
+    /** Multiplies the 64 rows at {@code values[offset + row * stride]} by the group of {@code weights} at {@code firstAxis}. */
+    private void multiplyBlock(float[] weights, int firstAxis, float[] values, int offset, int stride, float[] tile) {
+        int axisCount = segment.basis.getGroupEnd(firstAxis) - firstAxis;
+        var matrix = new EncoderKernels.Matrix(
+                weights, firstAxis, axisCount, Math.ceilDiv(axisCount, STAGE_AXIS_COUNT) * STAGE_AXIS_COUNT);
+        for (int firstRow = 0; firstRow < BLOCK_ROW_COUNT; firstRow += rowOffsets.length) {
+            for (int index = 0; index < rowOffsets.length; index++) {
+                rowOffsets[index] = offset + (firstRow + index) * stride;
+            }
+            KERNELS.multiplyRows(matrix, values, rowOffsets, tile, firstRow * GROUP_AXIS_COUNT, GROUP_AXIS_COUNT);
         }
     }
 
@@ -217,18 +263,13 @@ public final class SegmentEncoder {
         int stage = axis / STAGE_AXIS_COUNT;
         int offset = block * segment.getBlockSize(stage) + axis % STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
         if (CodeSegment.isPacked(stage)) {
-            KERNELS.encodeColumn(cells, unpackedCodes, 0);
+            cells.copyColumn(axis % GROUP_AXIS_COUNT, unpackedCodes, 0);
             CodePacking.packColumn(unpackedCodes, stages, stage, offset);
         } else {
-            KERNELS.encodeColumn(cells, stages[stage], offset);
+            cells.copyColumn(axis % GROUP_AXIS_COUNT, stages[stage], offset);
         }
-    }
-
-    private void storeCellRange(int block, int axis) {
-        long usedCells = 0;
-        for (float cell : cells) {
-            usedCells |= 1L << (Float.floatToRawIntBits(cell) & CodeGrid.CODE_MASK);
+        if (stage == 0) {
+            segment.setCellRange(block, axis, cells.minCells()[axis], cells.maxCells()[axis]);
         }
-        segment.setCellRange(block, axis, usedCells);
     }
 }
