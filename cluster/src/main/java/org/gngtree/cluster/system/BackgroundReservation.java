@@ -1,60 +1,118 @@
 package org.gngtree.cluster.system;
 
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Reserves a fraction of the processor time of searches for some threads below their priority, while one of those is runnable. The
- * reservation is relative to searches, because messages, the kernel and other processes take an unknown part of each core.
- * Thread-safe.
+ * Reserves processor time for the threads below the priority of searches: while one of them is runnable, queries and their messages may
+ * use {@link #QUERY_RATIO} times as much as they do. Beyond that, a search waits before its next slice, unless a core is free or its
+ * class has used less than an equal part. The reservation is relative, because the kernel, a network tunnel and the host take an
+ * unknown part of each core. Thread-safe. See journal/build-floor.md.
  */
 final class BackgroundReservation {
-    /** With a half, the transfers of a build took so much of a slow worker that a normal query load overloaded it. */
-    static final double BACKGROUND_RATIO = 0.25;
+    static final double QUERY_RATIO = 2;
 
-    /** For the threads of builds alone, because the compiler or the transfers can take all of {@link #BACKGROUND_RATIO}. */
-    static final double BUILD_RATIO = 1.0 / 3;
+    /** Queries earn the unused part of this share of the cores in any case, because other processes can starve the background threads. */
+    static final double MIN_QUERY_SHARE = 0.25;
 
-    /** The background threads are sampled after this much search time per core. */
-    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(40);
+    /** The unused query time per core that accumulates, which covers a burst of requests. */
+    static final Duration MAX_CREDIT = Duration.ofSeconds(2);
 
-    /** The unused search time per core that accumulates, which covers a burst of requests. */
-    private static final Duration MAX_CREDIT = Duration.ofSeconds(2);
+    /** Per core. It bounds the wait of a search. */
+    private static final Duration MAX_DEBT = Duration.ofMillis(120);
 
-    private static final Duration MAX_DEBT = Duration.ofMillis(200);
+    static final Duration MIN_SAMPLE_INTERVAL = Duration.ofMillis(40);
 
     private final int coreCount;
-    private final double reservedRatio;
+    private final LongSupplier clock;
     private final Supplier<Usage> usageSampler;
+
+    /** Fair, so that waiting slices start before new ones. Only search threads take it. */
+    private final ReentrantLock lock = new ReentrantLock(true);
+
+    private final Condition sliceEnd = lock.newCondition();
+    private final Map<SearchClass, Double> classCreditNanos = new EnumMap<>(SearchClass.class);
     private double creditNanos;
-    private long unsampledNanos;
+    private long sampleNanoTime;
+    private int runnableCount;
+    private int sliceCount;
 
-    BackgroundReservation(int coreCount, double reservedRatio, Supplier<Usage> usageSampler) {
-        this.reservedRatio = reservedRatio;
+    BackgroundReservation(int coreCount, LongSupplier clock, Supplier<Usage> usageSampler) {
         this.coreCount = coreCount;
+        this.clock = clock;
         this.usageSampler = usageSampler;
+        sampleNanoTime = clock.getAsLong();
         creditNanos = (double) coreCount * MAX_CREDIT.toNanos();
-    }
-
-    /** Returns whether the background threads have had their reservation, so that searches may run ahead of them. */
-    synchronized boolean isSatisfied() {
-        return creditNanos > 0;
-    }
-
-    /** Records processor time that searches have used, at either priority. */
-    synchronized void chargeSearchNanos(long cpuNanos) {
-        unsampledNanos += cpuNanos;
-        if (unsampledNanos < coreCount * SAMPLE_INTERVAL.toNanos()) {
-            return;
+        for (SearchClass searchClass : SearchClass.values()) {
+            classCreditNanos.put(searchClass, creditNanos);
         }
-        Usage usage = usageSampler.get();
-        creditNanos = Math.clamp(
-                creditNanos + usage.cpuNanos / reservedRatio + (usage.isRunnable ? -unsampledNanos : unsampledNanos),
+    }
+
+    /** Runs {@code slice} on the calling thread as soon as the reservation allows. */
+    <T> T runSlice(SearchClass searchClass, Supplier<T> slice) {
+        lock.lock();
+        try {
+            while (!canStartSlice(searchClass)) {
+                var _ = sliceEnd.awaitNanos(sampleNanoTime + MIN_SAMPLE_INTERVAL.toNanos() - clock.getAsLong());
+            }
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+        } finally {
+            sliceCount++;
+            lock.unlock();
+        }
+        try {
+            return slice.get();
+        } finally {
+            lock.lock();
+            try {
+                sliceCount--;
+                sliceEnd.signal();
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    /** Requires {@link #lock}, unless only one thread uses this object. */
+    boolean canStartSlice(SearchClass searchClass) {
+        long elapsedNanos = clock.getAsLong() - sampleNanoTime;
+        // No sample is needed before queries can have used up the credit.
+        if (elapsedNanos >= Math.max((double) MIN_SAMPLE_INTERVAL.toNanos(), creditNanos / coreCount)) {
+            sampleNanoTime += elapsedNanos;
+            updateCredits(usageSampler.get(), elapsedNanos);
+        }
+        return creditNanos > 0
+                || runnableCount == 0
+                || sliceCount + runnableCount < coreCount
+                || Objects.requireNonNull(classCreditNanos.get(searchClass)) > 0;
+    }
+
+    private void updateCredits(Usage usage, long elapsedNanos) {
+        runnableCount = usage.background.runnableCount();
+        creditNanos = addCredit(creditNanos, 1, usage, usage.queries.totalNanos(), elapsedNanos);
+        classCreditNanos.replaceAll((searchClass, credit) -> addCredit(
+                credit, classCreditNanos.size(), usage, usage.queries.getClassNanos(searchClass), elapsedNanos));
+    }
+
+    /** Returns the new credit of one of {@code partCount} equal parts of the queries' entitlement. */
+    private double addCredit(double credit, int partCount, Usage usage, long usedNanos, long elapsedNanos) {
+        long chargedNanos = runnableCount > 0 ? usedNanos : 0;
+        double minNanos = MIN_QUERY_SHARE * coreCount * elapsedNanos / partCount;
+        double earnedNanos =
+                Math.max(QUERY_RATIO * usage.background.cpuNanos() / partCount, chargedNanos < minNanos ? minNanos : 0);
+        return Math.clamp(
+                credit + earnedNanos - chargedNanos,
                 (double) -coreCount * MAX_DEBT.toNanos(),
                 (double) coreCount * MAX_CREDIT.toNanos());
-        unsampledNanos = 0;
     }
 
-    /** The processor time of the background threads since the previous sample, and whether one runs or waits for a core. */
-    record Usage(long cpuNanos, boolean isRunnable) {}
+    /** The use of the processors since the previous sample. */
+    record Usage(BackgroundThreads.Usage background, QueryThreads.Usage queries) {}
 }

@@ -28,21 +28,24 @@ final class BackgroundThreads {
         tickCounts.putIfAbsent(threadDirectory.resolve("stat"), 0L);
     }
 
-    synchronized BackgroundReservation.Usage sampleUsage() {
+    synchronized Usage sampleUsage() {
         long addedTickCount = 0;
-        boolean isRunnable = false;
+        int runnableCount = 0;
         for (Path file : List.copyOf(tickCounts.keySet())) {
             try {
                 String status = Files.readString(file);
                 String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", SYSTEM_TIME_INDEX + 2);
                 long tickCount = Long.parseLong(fields[USER_TIME_INDEX]) + Long.parseLong(fields[SYSTEM_TIME_INDEX]);
                 addedTickCount += tickCount - Objects.requireNonNull(tickCounts.put(file, tickCount));
-                isRunnable |= fields[STATE_INDEX].equals("R");
+                runnableCount += fields[STATE_INDEX].equals("R") ? 1 : 0;
             } catch (IOException exception) {
                 // The thread has ended.
                 tickCounts.remove(file);
             }
         }
-        return new BackgroundReservation.Usage(addedTickCount * CLOCK_TICK.toNanos(), isRunnable);
+        return new Usage(addedTickCount * CLOCK_TICK.toNanos(), runnableCount);
     }
+
+    /** The processor time since the previous sample, and the number of threads that run or wait for a core. */
+    record Usage(long cpuNanos, int runnableCount) {}
 }

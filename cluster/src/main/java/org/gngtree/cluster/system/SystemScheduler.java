@@ -7,7 +7,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,27 +16,16 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The production scheduler: the system clock, virtual threads and one platform thread pool per work class. An exception
  * that ends a thread goes to the default uncaught exception handler of the process.
  *
- * <p>Each class of queries has a reserved share of the cores, which it uses at the normal priority. Beyond that, and while the
- * {@link BackgroundReservation} is not satisfied, it runs on threads with about the weight of the build threads, and the operating system
- * divides the rest. No class can therefore starve another, and each can use what the others leave. See journal/processor-shares.md.
+ * <p>Searches run ahead of builds, and wait between their slices while the {@link BackgroundReservation} requires it.
  */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
     /** More threads than cores overlap reads of rows that are not cached. */
     private static final int EXTRA_QUERY_THREAD_COUNT = 7;
-
-    /** The messages of cheap queries take about as much again, on other threads. */
-    private static final double QUERY_SHARE = 0.6;
-
-    private static final double EXPENSIVE_QUERY_SHARE = 0.15;
-
-    /** A print every 4 s takes a fifth of a core with 10 million rows. See journal/night-latency.md. */
-    private static final double BATCH_QUERY_SHARE = 0.4;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -46,11 +34,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final ThreadFactory virtualThreads =
             Thread.ofVirtual().name("task-", 0).factory();
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
-    private final List<BackgroundReservation> backgroundReservations;
-    private final QueryPool queryPool;
-    private final QueryPool expensiveQueryPool;
-    private final QueryPool batchQueryPool;
-    private final QueryPool mergePool;
+    private final BackgroundReservation backgroundReservation;
+    private final ExecutorService queryPool;
+    private final ExecutorService expensiveQueryPool;
+    private final ExecutorService batchQueryPool;
+    private final ExecutorService mergePool;
     private final ExecutorService urgentPool = Executors.newCachedThreadPool(createThreadFactory("urgent"));
     private final ExecutorService diskPool =
             Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
@@ -67,19 +55,20 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     SystemScheduler(int coreCount) {
         this.coreCount = coreCount;
-        backgroundReservations = List.of(
-                new BackgroundReservation(
-                        coreCount, BackgroundReservation.BACKGROUND_RATIO, ThreadPriority::sampleBackgroundUsage),
-                new BackgroundReservation(
-                        coreCount, BackgroundReservation.BUILD_RATIO, ThreadPriority::sampleBuildUsage));
-        queryPool = new QueryPool("query", new ProcessorReservation(QUERY_SHARE * coreCount, System::nanoTime), null);
-        expensiveQueryPool = new QueryPool(
-                "expensive", new ProcessorReservation(EXPENSIVE_QUERY_SHARE * coreCount, System::nanoTime), null);
-        batchQueryPool = new QueryPool(
-                "batch",
-                new ProcessorReservation(BATCH_QUERY_SHARE * coreCount, System::nanoTime),
-                ThreadPriority::lowerToBatchQuery);
-        mergePool = new QueryPool("merge", expensiveQueryPool.reservation, null);
+        QueryThreads queryThreads = new QueryThreads();
+        backgroundReservation = new BackgroundReservation(
+                coreCount,
+                System::nanoTime,
+                () -> new BackgroundReservation.Usage(
+                        ThreadPriority.sampleBackgroundUsage(), queryThreads.sampleUsage()));
+        int threadCount = coreCount + EXTRA_QUERY_THREAD_COUNT;
+        queryPool = Executors.newFixedThreadPool(threadCount, createThreadFactory(SearchClass.CHEAP.threadName));
+        expensiveQueryPool =
+                Executors.newFixedThreadPool(threadCount, createThreadFactory(SearchClass.EXPENSIVE.threadName));
+        batchQueryPool = Executors.newFixedThreadPool(
+                threadCount, createLowPriorityFactory(SearchClass.BATCH.threadName, ThreadPriority::lowerToBatchQuery));
+        mergePool = Executors.newFixedThreadPool(
+                threadCount, createThreadFactory(SearchClass.EXPENSIVE.threadName + "-merge"));
         // The extra thread computes while another waits for a direct read or write.
         backgroundPool = Executors.newFixedThreadPool(
                 coreCount + 1, createLowPriorityFactory("background", ThreadPriority::lowerToBackground));
@@ -154,10 +143,10 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     private <T> CompletableFuture<Outcome<T>> submitWork(WorkClass workClass, Work<T> work) {
         return switch (workClass) {
-            case QUERY -> queryPool.submitWork(work);
-            case EXPENSIVE_QUERY -> expensiveQueryPool.submitWork(work);
-            case BATCH_QUERY -> batchQueryPool.submitWork(work);
-            case MERGE -> mergePool.submitWork(work);
+            case QUERY -> submitSlice(queryPool, SearchClass.CHEAP, work);
+            case EXPENSIVE_QUERY -> submitSlice(expensiveQueryPool, SearchClass.EXPENSIVE, work);
+            case BATCH_QUERY -> leaveLowPriority(submitSlice(batchQueryPool, SearchClass.BATCH, work));
+            case MERGE -> submitSlice(mergePool, SearchClass.EXPENSIVE, work);
             case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
             case CATALOG, MANIFEST, UPLOAD -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), catalogPool);
             case BACKGROUND -> submitAtLowPriority(backgroundPool, work);
@@ -165,10 +154,18 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         };
     }
 
-    /** A dependent action can start a thread, which inherits the priority of its creator, so the timer thread runs those actions. */
+    private <T> CompletableFuture<Outcome<T>> submitSlice(ExecutorService pool, SearchClass searchClass, Work<T> work) {
+        return CompletableFuture.supplyAsync(
+                () -> backgroundReservation.runSlice(searchClass, () -> Outcome.capture(work)), pool);
+    }
+
     private <T> CompletableFuture<Outcome<T>> submitAtLowPriority(ExecutorService pool, Work<T> work) {
-        return CompletableFuture.supplyAsync(() -> Outcome.capture(work), pool)
-                .thenApplyAsync(Function.identity(), timer);
+        return leaveLowPriority(CompletableFuture.supplyAsync(() -> Outcome.capture(work), pool));
+    }
+
+    /** A dependent action can start a thread, which inherits the priority of its creator, so the timer thread runs those actions. */
+    private <T> CompletableFuture<T> leaveLowPriority(CompletableFuture<T> future) {
+        return future.thenApplyAsync(Function.identity(), timer);
     }
 
     /** Stops the pools after their queued work, and discards the timers. */
@@ -196,52 +193,6 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             priorityChange.run();
             task.run();
         });
-    }
-
-    /** The threads of one class of queries. A thread cannot regain its priority without privileges, so there are two sets. */
-    private final class QueryPool implements AutoCloseable {
-        private final ProcessorReservation reservation;
-        private final ExecutorService reservedThreads;
-        private final ExecutorService excessThreads;
-        private final boolean hasNormalPriority;
-
-        /** {@code priorityChange} applies within the reservation; null keeps the normal priority. */
-        QueryPool(String name, ProcessorReservation reservation, @Nullable Runnable priorityChange) {
-            hasNormalPriority = priorityChange == null;
-            int threadCount = coreCount + EXTRA_QUERY_THREAD_COUNT;
-            this.reservation = reservation;
-            reservedThreads = Executors.newFixedThreadPool(
-                    threadCount,
-                    priorityChange == null
-                            ? createThreadFactory(name)
-                            : createLowPriorityFactory(name, priorityChange));
-            excessThreads = Executors.newFixedThreadPool(
-                    threadCount, createLowPriorityFactory("excess-" + name, ThreadPriority::lowerToExcessQuery));
-        }
-
-        <T> CompletableFuture<Outcome<T>> submitWork(Work<T> work) {
-            Work<T> chargedWork = () -> {
-                long startCpuNanos = getThreadCpuNanos();
-                try {
-                    return work.run();
-                } finally {
-                    long cpuNanos = getThreadCpuNanos() - startCpuNanos;
-                    reservation.chargeNanos(cpuNanos);
-                    backgroundReservations.forEach(background -> background.chargeSearchNanos(cpuNanos));
-                }
-            };
-            boolean isReserved = reservation.hasCredit()
-                    && backgroundReservations.stream().allMatch(BackgroundReservation::isSatisfied);
-            return isReserved && hasNormalPriority
-                    ? CompletableFuture.supplyAsync(() -> Outcome.capture(chargedWork), reservedThreads)
-                    : submitAtLowPriority(isReserved ? reservedThreads : excessThreads, chargedWork);
-        }
-
-        @Override
-        public void close() {
-            reservedThreads.close();
-            excessThreads.close();
-        }
     }
 
     /** Carries a failure as a value, because a future would wrap or unwrap some exception types. */

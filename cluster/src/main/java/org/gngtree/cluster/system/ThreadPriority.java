@@ -18,20 +18,11 @@ public final class ThreadPriority {
     private static final int PRIO_PROCESS = 0;
     private static final int CALLER = 0;
 
-    /**
-     * Divides the weights of builds by four on a single core, where about five of their threads would together weigh as much as a
-     * search. See journal/night-latency.md.
-     */
-    private static final int NICE_OFFSET = Runtime.getRuntime().availableProcessors() == 1 ? 6 : 0;
-
-    /** At most a fifth of the normal weight: messages and reserved queries preempt a build, but a flood of them does not stop it. */
-    static final int BACKGROUND_NICE_VALUE = 7 + NICE_OFFSET;
+    /** A ninth of the normal weight, because about five such threads can share a single core with one search. */
+    static final int BACKGROUND_NICE_VALUE = 10;
 
     /** Half of the normal weight, so that small queries precede prints. */
     static final int BATCH_QUERY_NICE_VALUE = 3;
-
-    /** A quarter of the weight of a build thread, because more search threads run at the same time. */
-    static final int EXCESS_QUERY_NICE_VALUE = 13 + NICE_OFFSET;
 
     /**
      * Nice values by prefix of the thread name. They let queries preempt these threads, which weigh at least as much as a
@@ -40,8 +31,6 @@ public final class ThreadPriority {
     private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 7, "bulk-io-", 5);
 
     private static final BackgroundThreads BACKGROUND_THREADS = new BackgroundThreads();
-
-    private static final BackgroundThreads BUILD_THREADS = new BackgroundThreads();
 
     private ThreadPriority() {}
 
@@ -67,31 +56,20 @@ public final class ThreadPriority {
      */
     static void lowerToBackground() {
         try {
-            Path thread = Path.of("/proc/thread-self").toRealPath();
-            BUILD_THREADS.addThread(thread);
-            addBackgroundThread(thread, BACKGROUND_NICE_VALUE);
+            addBackgroundThread(Path.of("/proc/thread-self").toRealPath(), BACKGROUND_NICE_VALUE);
         } catch (IOException exception) {
             LOGGER.debug("cannot identify the calling thread", exception);
         }
     }
 
-    /** Like {@link #lowerToBackground}, for searches beyond their share. */
-    static void lowerToExcessQuery() {
-        setNiceValue(CALLER, EXCESS_QUERY_NICE_VALUE);
-    }
-
-    /** Like {@link #lowerToBackground}, for large batches within their share. */
+    /** Like {@link #lowerToBackground}, for large batches. */
     static void lowerToBatchQuery() {
         setNiceValue(CALLER, BATCH_QUERY_NICE_VALUE);
     }
 
     /** Samples the threads of builds, of bulk transfers and of the compiler. */
-    static BackgroundReservation.Usage sampleBackgroundUsage() {
+    static BackgroundThreads.Usage sampleBackgroundUsage() {
         return BACKGROUND_THREADS.sampleUsage();
-    }
-
-    static BackgroundReservation.Usage sampleBuildUsage() {
-        return BUILD_THREADS.sampleUsage();
     }
 
     private static void addBackgroundThread(Path threadDirectory, int niceValue) {

@@ -30,10 +30,10 @@ class BackgroundThreadsTest {
             Thread.onSpinWait();
         }
 
-        BackgroundReservation.Usage first = threads.sampleUsage();
-        BackgroundReservation.Usage second = threads.sampleUsage();
+        BackgroundThreads.Usage first = threads.sampleUsage();
+        BackgroundThreads.Usage second = threads.sampleUsage();
 
-        assertThat(first.isRunnable()).isTrue();
+        assertThat(first.runnableCount()).isEqualTo(1);
         assertThat(Duration.ofNanos(first.cpuNanos())).isBetween(Duration.ofMillis(250), Duration.ofMillis(500));
         assertThat(second.cpuNanos()).isLessThan(first.cpuNanos() / 2);
     }
@@ -57,7 +57,7 @@ class BackgroundThreadsTest {
     }
 
     private void awaitNoRunnableThread() throws InterruptedException {
-        while (threads.sampleUsage().isRunnable()) {
+        while (threads.sampleUsage().runnableCount() > 0) {
             Thread.sleep(10);
         }
     }

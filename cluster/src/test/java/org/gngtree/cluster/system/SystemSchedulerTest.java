@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.Scheduler.WorkClass;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,29 +54,6 @@ class SystemSchedulerTest {
         assertThat(scheduler.runWork(WorkClass.BATCH_QUERY, SystemSchedulerTest::readNiceValue))
                 .isEqualTo(Math.max(processNiceValue, ThreadPriority.BATCH_QUERY_NICE_VALUE));
         assertThat(readNiceValue()).isEqualTo(processNiceValue);
-    }
-
-    @Test
-    @EnabledOnOs(OS.LINUX)
-    @Timeout(120)
-    void queriesBeyondTheirShareLoseTheirPriorityAndTheOtherClassKeepsIt() throws IOException {
-        int processNiceValue = readNiceValue();
-        try (SystemScheduler oneCore = new SystemScheduler(1)) {
-            int niceValue;
-            do {
-                niceValue = oneCore.runWork(WorkClass.EXPENSIVE_QUERY, () -> {
-                    long endCpuNanos =
-                            oneCore.getThreadCpuNanos() + Duration.ofMillis(50).toNanos();
-                    while (oneCore.getThreadCpuNanos() < endCpuNanos) {
-                        Thread.onSpinWait();
-                    }
-                    return readNiceValue();
-                });
-            } while (niceValue == processNiceValue);
-            assertThat(niceValue).isEqualTo(ThreadPriority.EXCESS_QUERY_NICE_VALUE);
-            assertThat(oneCore.runWork(WorkClass.QUERY, SystemSchedulerTest::readNiceValue))
-                    .isEqualTo(processNiceValue);
-        }
     }
 
     @Test
