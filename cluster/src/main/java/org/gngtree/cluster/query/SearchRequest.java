@@ -8,7 +8,7 @@ import org.gngtree.core.attributes.RowFilter;
 /**
  * All shard queries of one request for one worker or relay.
  *
- * @param requestId identifies the client's request in {@link SearchMethods#CHECK_PROGRESS}
+ * @param requestId identifies this call in {@link SearchMethods#CHECK_PROGRESS} and {@link SearchMethods#CANCEL_SEARCH}
  * @param timeoutNanos how long the sender still waits; the worker then cancels the shard queries
  * @param batchQueryCount the queries of the client's batch, of which {@code shardQueries} are a part
  */

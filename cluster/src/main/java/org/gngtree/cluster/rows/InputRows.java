@@ -149,7 +149,7 @@ public final class InputRows {
             reservation.forceResize((long) round.ids().ids().length * BYTES_PER_ROW
                     + (long) ranges.size() * ChunkRowService.BYTES_PER_CHUNK
                     + Math.min(MAX_SENT_QUERY_BYTES, (long) ranges.size() * round.queryBytes()));
-            scatter.limitSubstitutes(() -> !isInteractive || latencies.tryAcquireHedge())
+            (isInteractive ? latencies.limitExtraCalls(scatter) : scatter)
                     .reportHedgesTo(() -> node.workCounters().addCount(WorkCounters.Event.MEASUREMENT_HEDGE, 1))
                     .limitConcurrency(MAX_SENT_QUERY_BYTES / round.queryBytes())
                     .abortOn(deadline.getExpiry())
@@ -213,8 +213,7 @@ public final class InputRows {
                             && !latencies.isStalled(worker));
             replicasByRange.replaceAll((range, replicas) -> cover.assignChunk(replicas, range.end() - range.start()));
         }
-        return range -> node.peers()
-                .orderForQueries(latencies.orderReplicas(Objects.requireNonNull(replicasByRange.get(range))));
+        return range -> node.peers().orderForQueries(Objects.requireNonNull(replicasByRange.get(range)));
     }
 
     /** A running build pins its input like a version, so a node that has missed the commit needs no coordinator. */

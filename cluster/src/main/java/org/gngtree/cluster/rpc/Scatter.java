@@ -3,10 +3,12 @@ package org.gngtree.cluster.rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,10 +39,14 @@ public final class Scatter<I, R> {
     /** A confirmation of progress holds for this multiple of the call's age, up to the next limit, so that checks add few messages to an overload. */
     private static final int CONFIRMATION_FACTOR = 4;
 
-    public static final Duration MAX_CONFIRMATION = Duration.ofSeconds(2);
+    private static final Duration MAX_CONFIRMATION = Duration.ofSeconds(2);
 
-    /** Three replicas tolerate this many faulty nodes. Only refusals by more nodes indicate an overload of the cluster. */
+    /** Three replicas tolerate this many faulty nodes. More nodes that stall or refuse calls indicate an overload of the cluster. */
     private static final int MAX_FAULTY_NODE_COUNT = 2;
+
+    /** The delays before the repetitions of a refused call. Their sum is about the backlog at which a worker refuses searches. */
+    private static final List<Duration> REPETITION_DELAYS =
+            List.of(Duration.ofMillis(500), Duration.ofSeconds(1), Duration.ofSeconds(2));
 
     private final Scheduler scheduler;
     private final HedgePolicy hedgePolicy;
@@ -53,7 +59,10 @@ public final class Scatter<I, R> {
     private @Nullable CompletableFuture<?> abortSignal;
     private @Nullable Function<I, String> itemDescriber;
     private boolean hedgesSubstitutesEarly = true;
-    private Predicate<ApiException> isFinalRefusal = _ -> false;
+    private boolean isRefusalFinal;
+    private boolean repeatsRefusedCalls;
+    private Predicate<String> isStalled = _ -> false;
+    private Consumer<CompletableFuture<?>> loserCanceller = _ -> {};
 
     private @Nullable ProgressCheck progressCheck;
     private Runnable hedgeListener = () -> {};
@@ -90,17 +99,39 @@ public final class Scatter<I, R> {
     }
 
     /**
-     * Substitutes a slow or refused call only if {@code budget} grants it, so that an overload does not multiply the calls. Failover
-     * is free: a call that is refused by one of the first two nodes to refuse, fails otherwise, or shows no progress for the policy's maximum delay. Returns this scatter.
+     * Moves items away from a node that is late, stalled or refuses them only if {@code budget} grants it, so that an overload does not
+     * multiply the calls. Failover is free: for a failed call, for a slow node of the {@link StragglerMonitor}, and for the first two nodes
+     * that stall, refuse, or show no progress for the policy's maximum delay. Returns this scatter.
      */
     public Scatter<I, R> limitSubstitutes(BooleanSupplier budget) {
         substituteBudget = budget;
         return this;
     }
 
-    /** Starts no substitute for a call whose refusal matches {@code predicate}. Returns this scatter. */
-    public Scatter<I, R> endFailoverOn(Predicate<ApiException> predicate) {
-        isFinalRefusal = predicate;
+    /** Calls the next replica instead of a node that matches {@code predicate}, within the budget of {@link #limitSubstitutes}. Returns this scatter. */
+    public Scatter<I, R> divertFromStalledNodes(Predicate<String> predicate) {
+        isStalled = predicate;
+        return this;
+    }
+
+    /** Passes each running call whose reply is no longer needed to {@code canceller}, at the latest when the scatter ends. Returns this scatter. */
+    public Scatter<I, R> cancelLosersWith(Consumer<CompletableFuture<?>> canceller) {
+        loserCanceller = canceller;
+        return this;
+    }
+
+    /**
+     * Tries refused items that no substitute has served again after a delay, and keeps the replies for all other items. A caller that
+     * retried the whole scatter would repeat those too. Returns this scatter.
+     */
+    public Scatter<I, R> repeatRefusedCalls() {
+        repeatsRefusedCalls = true;
+        return this;
+    }
+
+    /** Neither substitutes nor repeats a refused call. Returns this scatter. */
+    public Scatter<I, R> endFailoverOnRefusal() {
+        isRefusalFinal = true;
         return this;
     }
 
@@ -177,6 +208,7 @@ public final class Scatter<I, R> {
             execution.run(items);
         } finally {
             execution.mailbox.abandonCalls();
+            execution.groups.forEach(Group::cancelCall);
         }
     }
 
@@ -193,10 +225,10 @@ public final class Scatter<I, R> {
         CompletableFuture<R> startCall(String node, List<I> items);
     }
 
-    /** Asks a node whether it is making progress on the call whose end completes {@code callEnd}. */
+    /** Asks a node whether it is making progress on a {@code call} that the {@link CallStarter} has returned. */
     @FunctionalInterface
     public interface ProgressCheck {
-        CompletableFuture<Boolean> startCheck(String node, CompletableFuture<?> callEnd);
+        CompletableFuture<Boolean> startCheck(String node, CompletableFuture<?> call);
     }
 
     private final class Group {
@@ -208,8 +240,8 @@ public final class Scatter<I, R> {
         /** Whether this group is a half of its parent, on the same node. */
         private final boolean isHalf;
 
-        /** Completes with the call, but does not retain its reply. */
-        private CompletableFuture<?> callEnd = new CompletableFuture<>();
+        /** Null once the call has ended, so that its reply is not retained. */
+        private @Nullable CompletableFuture<?> call;
 
         /** When the call started, or the last confirmation of its progress ends. */
         private long progressNanoTime;
@@ -220,7 +252,13 @@ public final class Scatter<I, R> {
         private long startNanoTime;
         private boolean holdsSlot;
         private final List<R> substituteReplies = new ArrayList<>();
+        private final Set<I> substitutedItems = new HashSet<>();
         private int pendingSubstituteCount;
+        private int repetitionCount;
+
+        /** Whether the call or a failed substitute was refused. */
+        private boolean isRefused;
+
         private boolean isSubstituted;
         private boolean isBisected;
         private boolean hasFailedSubstitute;
@@ -244,6 +282,13 @@ public final class Scatter<I, R> {
             return !isCovered && (parent == null || (isHalf == parent.isBisected && parent.isNeeded()));
         }
 
+        void cancelCall() {
+            if (call != null) {
+                loserCanceller.accept(call);
+                call = null;
+            }
+        }
+
         /** Returns whether the call has failed with an error that may concern a single one of several items. */
         boolean canBeBisected() {
             return !isBisected
@@ -260,7 +305,9 @@ public final class Scatter<I, R> {
         private final List<Group> groups = new ArrayList<>();
         private final CallDurations durations = new CallDurations();
         private final List<Group> waitingGroups = new ArrayList<>();
-        private final Set<String> refusingNodes = new HashSet<>();
+        private final Set<String> faultyNodes = new HashSet<>();
+        private final Map<String, Boolean> diversionsByStalledNode = new HashMap<>();
+        private int usedSlotCount;
         private int topGroupCount;
         private int coveredCount;
 
@@ -275,16 +322,7 @@ public final class Scatter<I, R> {
             if (items.isEmpty()) {
                 return;
             }
-            topGroupCount = startGroups(items, Set.of(), null);
-            if (topGroupCount == 0) {
-                throw createError(ErrorCode.UNAVAILABLE, exhaustedItem, "a required file has no replica on any worker");
-            }
-            if (topGroupCount > maxGroupCount) {
-                Collections.rotate(waitingGroups, (int) scheduler.getRandomLong());
-            }
-            for (int slot = 0; slot < Math.min(topGroupCount, maxGroupCount); slot++) {
-                startWaitingGroup();
-            }
+            startTopGroups(items, 0);
             if (abortSignal != null) {
                 mailbox.watchCall(abortSignal, _ -> {}, error -> {
                     throw error;
@@ -293,33 +331,67 @@ public final class Scatter<I, R> {
             mailbox.runUntil(() -> coveredCount == topGroupCount, hedgePolicy.getCheckInterval(), this::hedgeGroups);
         }
 
-        /** Starts one group per preferred node and returns their count, or 0 if an item has no replica left. */
-        private int startGroups(List<I> items, Set<String> excludedNodes, @Nullable Group parent) {
-            Map<String, List<I>> itemsByNode = new LinkedHashMap<>();
+        private void startTopGroups(List<I> items, int repetitionCount) {
+            List<Group> topGroups = createGroups(items, Set.of(), null);
+            if (topGroups.isEmpty()) {
+                throw createError(ErrorCode.UNAVAILABLE, exhaustedItem, "a required file has no replica on any worker");
+            }
+            if (topGroups.size() > maxGroupCount) {
+                Collections.rotate(topGroups, (int) scheduler.getRandomLong());
+            }
+            topGroups.forEach(group -> group.repetitionCount = repetitionCount);
+            topGroupCount += topGroups.size();
+            waitingGroups.addAll(topGroups);
+            startWaitingGroups();
+        }
+
+        /** Returns one group per preferred node, or none if an item has no replica left. */
+        private List<Group> createGroups(List<I> items, Set<String> excludedNodes, @Nullable Group parent) {
+            Map<String, Group> groupsByNode = new LinkedHashMap<>();
             for (I item : items) {
                 String node = findReplica(item, excludedNodes);
                 if (node == null) {
                     exhaustedItem = item;
-                    return 0;
+                    return List.of();
                 }
-                itemsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(item);
+                groupsByNode
+                        .computeIfAbsent(node, _ -> new Group(node, new ArrayList<>(), excludedNodes, parent))
+                        .items
+                        .add(item);
             }
-            Consumer<Group> starter = parent == null ? waitingGroups::add : this::startGroup;
-            itemsByNode.forEach((node, nodeItems) -> starter.accept(new Group(node, nodeItems, excludedNodes, parent)));
-            return itemsByNode.size();
+            return new ArrayList<>(groupsByNode.values());
         }
 
         private @Nullable String findReplica(I item, Set<String> excludedNodes) {
+            String stalledReplica = null;
             for (String replica : replicaFunction.apply(item)) {
-                if (!excludedNodes.contains(replica)) {
+                if (excludedNodes.contains(replica)) {
+                    continue;
+                }
+                if (isStalled.test(replica)) {
+                    stalledReplica = Objects.requireNonNullElse(stalledReplica, replica);
+                } else if (stalledReplica == null) {
                     return replica;
+                } else if (!stragglers.isSlow(replica)) {
+                    return diversionsByStalledNode.computeIfAbsent(stalledReplica, this::tryAdmitFailover)
+                            ? replica
+                            : stalledReplica;
                 }
             }
-            return null;
+            return stalledReplica;
         }
 
-        private void startWaitingGroup() {
-            if (!waitingGroups.isEmpty()) {
+        /** Returns whether items may move away from {@code node}, which is stalled, overdue or has refused them. */
+        private boolean tryAdmitFailover(String node) {
+            if (faultyNodes.size() < MAX_FAULTY_NODE_COUNT) {
+                faultyNodes.add(node);
+            }
+            return faultyNodes.contains(node) || substituteBudget.getAsBoolean();
+        }
+
+        private void startWaitingGroups() {
+            while (usedSlotCount < maxGroupCount && !waitingGroups.isEmpty()) {
+                usedSlotCount++;
                 waitingGroups.getLast().holdsSlot = true;
                 startGroup(waitingGroups.removeLast());
             }
@@ -328,7 +400,8 @@ public final class Scatter<I, R> {
         private void releaseSlot(Group group) {
             if (group.holdsSlot) {
                 group.holdsSlot = false;
-                startWaitingGroup();
+                usedSlotCount--;
+                startWaitingGroups();
             }
         }
 
@@ -337,14 +410,18 @@ public final class Scatter<I, R> {
             group.progressNanoTime = group.startNanoTime;
             groups.add(group);
             CompletableFuture<R> call = callStarter.startCall(group.node, group.items);
-            group.callEnd = call.handle((_, _) -> true);
+            group.call = call;
             mailbox.watchCall(
                     call,
                     reply -> {
+                        group.call = null;
                         durations.addNanos(scheduler.getNanoTime() - group.startNanoTime);
                         coverGroup(group, List.of(reply));
                     },
-                    error -> handleFailure(group, error));
+                    error -> {
+                        group.call = null;
+                        handleFailure(group, error);
+                    });
         }
 
         private void coverGroup(Group group, List<R> replies) {
@@ -359,6 +436,9 @@ public final class Scatter<I, R> {
                 replies.forEach(sink);
             } else {
                 parent.substituteReplies.addAll(replies);
+                if (repeatsRefusedCalls) {
+                    parent.substitutedItems.addAll(group.items);
+                }
                 if (--parent.pendingSubstituteCount == 0) {
                     if (parent.callError == null && !stragglers.isSlow(parent.node)) {
                         stragglers.reportLostRace(parent.node);
@@ -373,24 +453,18 @@ public final class Scatter<I, R> {
             if (!group.isNeeded()) {
                 return;
             }
+            boolean isRefusal = error.getCode() == ErrorCode.OVERLOADED;
             group.callError = error;
+            group.isRefused |= isRefusal;
             if (!group.isSubstituted && group.canBeBisected()) {
                 bisectGroup(group);
-            } else if (!group.isSubstituted
-                    && error.getCode() == ErrorCode.OVERLOADED
-                    && (isFinalRefusal.test(error) || !tryAdmitRefusal(group.node))) {
+            } else if (!group.isSubstituted && isRefusal && (isRefusalFinal || !tryAdmitFailover(group.node))) {
                 group.isSubstituted = true;
                 group.hasFailedSubstitute = true;
             } else if (!group.isSubstituted) {
                 substituteGroup(group);
             }
             propagateFailure(group);
-        }
-
-        /** Records a refusal by {@code node}, and returns whether the call may be substituted. */
-        private boolean tryAdmitRefusal(String node) {
-            refusingNodes.add(node);
-            return refusingNodes.size() <= MAX_FAULTY_NODE_COUNT || substituteBudget.getAsBoolean();
         }
 
         /** Retries both halves on the same node, since its error may concern a single item, such as a corrupt file. Discards other substitutes. */
@@ -400,6 +474,7 @@ public final class Scatter<I, R> {
             group.isBisected = true;
             group.hasFailedSubstitute = false;
             group.substituteReplies.clear();
+            group.substitutedItems.clear();
             group.pendingSubstituteCount = 2;
             startGroup(new Group(group.node, group.items.subList(0, middle), group.excludedNodes, group));
             startGroup(
@@ -410,7 +485,9 @@ public final class Scatter<I, R> {
             Set<String> excludedNodes = new HashSet<>(group.excludedNodes);
             excludedNodes.add(group.node);
             group.isSubstituted = true;
-            group.pendingSubstituteCount = startGroups(group.items, excludedNodes, group);
+            List<Group> substitutes = createGroups(group.items, excludedNodes, group);
+            substitutes.forEach(this::startGroup);
+            group.pendingSubstituteCount = substitutes.size();
             group.hasFailedSubstitute = group.pendingSubstituteCount == 0;
             group.failedItem = exhaustedItem;
             releaseSlot(group);
@@ -429,15 +506,46 @@ public final class Scatter<I, R> {
             boolean isUnreachable = Rpc.isUnreachable(error);
             ApiException substituteError = group.substituteError;
             if (group.parent == null) {
+                if (tryRepeatGroup(group)) {
+                    return;
+                }
                 String suffix = isUnreachable && substituteError != null
                         ? "; another replica replied: " + substituteError.getMessage()
                         : "";
-                throw createError(error.getCode(), group.failedItem, error.getMessage() + suffix);
+                ErrorCode code = repeatsRefusedCalls && group.isRefused ? ErrorCode.OVERLOADED : error.getCode();
+                throw createError(code, group.failedItem, error.getMessage() + suffix);
             }
             group.parent.hasFailedSubstitute = true;
+            group.parent.isRefused |= group.isRefused;
             group.parent.failedItem = group.failedItem;
             group.parent.substituteError = isUnreachable ? substituteError : error;
             propagateFailure(group.parent);
+        }
+
+        /** Delivers the replies of a top group's substitutes, and schedules new groups for its other items, if those were refused. */
+        private boolean tryRepeatGroup(Group group) {
+            if (!repeatsRefusedCalls
+                    || isRefusalFinal
+                    || !group.isRefused
+                    || group.repetitionCount == REPETITION_DELAYS.size()) {
+                return false;
+            }
+            List<I> remainingItems = new ArrayList<>(group.items);
+            remainingItems.removeAll(group.substitutedItems);
+            group.isCovered = true;
+            releaseSlot(group);
+            group.substituteReplies.forEach(sink);
+            group.substituteReplies.clear();
+            mailbox.watchCall(
+                    scheduler.startTimer(REPETITION_DELAYS.get(group.repetitionCount)),
+                    _ -> {
+                        topGroupCount--;
+                        startTopGroups(remainingItems, group.repetitionCount + 1);
+                    },
+                    error -> {
+                        throw error;
+                    });
+            return true;
         }
 
         private ApiException createError(ErrorCode code, @Nullable I item, String cause) {
@@ -453,13 +561,21 @@ public final class Scatter<I, R> {
             long delayNanos = hedgePolicy.getDelayNanos(durations, Math.min(topGroupCount, maxGroupCount));
             long reportDelayNanos =
                     HedgePolicy.OVERDUE.getDelayNanos(durations, Math.min(topGroupCount, maxGroupCount));
-            groups.removeIf(group -> group.callError != null || !group.isNeeded());
+            groups.stream().filter(group -> !group.isNeeded()).forEach(Group::cancelCall);
+            groups.removeIf(group -> group.call == null);
             for (Group group : List.copyOf(groups)) {
+                if (!group.isNeeded()) {
+                    continue;
+                }
                 long elapsedNanos = nanoTime - group.progressNanoTime;
                 if (elapsedNanos > reportDelayNanos) {
                     stragglers.reportOverdueCall(group.node);
                 }
                 if (group.isSubstituted) {
+                    // Nothing else ends the wait for a faulty node whose substitutes were refused.
+                    if (group.parent == null && group.hasFailedSubstitute && stragglers.isSlow(group.node)) {
+                        tryRepeatGroup(group);
+                    }
                     continue;
                 }
                 if (stragglers.isSlow(group.node)) {
@@ -475,7 +591,7 @@ public final class Scatter<I, R> {
                         (hedgesSubstitutesEarly || group.excludedNodes.isEmpty()) && !isHedgingPostponed.getAsBoolean();
                 if ((isOverdue || (mayHedgeEarly && elapsedNanos > delayNanos))
                         && hasFailedProgressCheck(group, nanoTime)
-                        && (isOverdue || substituteBudget.getAsBoolean())) {
+                        && (isOverdue ? tryAdmitFailover(group.node) : substituteBudget.getAsBoolean())) {
                     hedgeGroup(group);
                 }
             }
@@ -495,7 +611,7 @@ public final class Scatter<I, R> {
                 group.checkEndNanoTime =
                         OptionalLong.of(nanoTime + hedgePolicy.minDelay().toNanos());
                 mailbox.watchCall(
-                        progressCheck.startCheck(group.node, group.callEnd),
+                        progressCheck.startCheck(group.node, Objects.requireNonNull(group.call)),
                         isProgressing -> recordProgress(group, isProgressing),
                         _ -> recordProgress(group, false));
             }

@@ -1,9 +1,7 @@
 package org.gngtree.cluster.rpc;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,10 +14,14 @@ public final class WorkerLatencies {
 
     private static final int SAMPLE_COUNT = 32;
 
-    /** One early hedge is earned by this many answered calls. */
+    /** One hedge, diversion or substitute of a refused call is earned by this many answered calls. */
     private static final int CALLS_PER_HEDGE = 10;
 
     private static final int MAX_SAVED_HEDGE_COUNT = 16;
+
+    /** A node whose calls are all stuck earns nothing, so it may always hedge once in this time. */
+    private static final long MAX_HEDGE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
     private static final long MAX_HEDGE_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** A call with this many probes may take twice as long as a call with one. */
@@ -31,6 +33,7 @@ public final class WorkerLatencies {
     private final long[] recentNanos = new long[SAMPLE_COUNT];
     private int nextSample;
     private int hedgeCredit = MAX_SAVED_HEDGE_COUNT * CALLS_PER_HEDGE;
+    private long hedgeNanoTime;
     private volatile long medianNanos;
 
     public WorkerLatencies(Scheduler scheduler, HedgePolicy basePolicy) {
@@ -59,7 +62,7 @@ public final class WorkerLatencies {
         });
     }
 
-    /** Runs {@code call}, and lets {@link #orderReplicas} avoid {@code worker} if it stays unanswered. */
+    /** Runs {@code call}, and lets {@code worker} count as stalled if it stays unanswered. */
     public <T> CompletableFuture<T> watchCall(String worker, Supplier<CompletableFuture<T>> call) {
         progressByWorker.merge(
                 worker,
@@ -75,9 +78,20 @@ public final class WorkerLatencies {
 
     /** Returns whether the budget allows one more hedge, and charges it. */
     public synchronized boolean tryAcquireHedge() {
-        boolean isAllowed = hedgeCredit >= CALLS_PER_HEDGE;
-        hedgeCredit -= isAllowed ? CALLS_PER_HEDGE : 0;
-        return isAllowed;
+        long nanoTime = scheduler.getNanoTime();
+        if (hedgeCredit < CALLS_PER_HEDGE && nanoTime - hedgeNanoTime < MAX_HEDGE_INTERVAL_NANOS) {
+            return false;
+        }
+        hedgeCredit = Math.max(0, hedgeCredit - CALLS_PER_HEDGE);
+        hedgeNanoTime = nanoTime;
+        return true;
+    }
+
+    /** Makes {@code scatter} avoid stalled workers, and bounds its extra calls by this node's budget. Returns {@code scatter}. */
+    public <I, R> Scatter<I, R> limitExtraCalls(Scatter<I, R> scatter) {
+        return scatter.limitSubstitutes(this::tryAcquireHedge)
+                .divertFromStalledNodes(this::isStalled)
+                .repeatRefusedCalls();
     }
 
     /** Returns a policy whose delays grow with the median call, so that hedging does not multiply an overload. */
@@ -90,19 +104,6 @@ public final class WorkerLatencies {
                 Duration.ofNanos((long) (computeMinDelayNanos(median) * factor)),
                 basePolicy.medianFactor(),
                 Duration.ofNanos((long) (maxDelayNanos * factor)));
-    }
-
-    /**
-     * Moves the workers that have stopped replying to the end. The order is kept otherwise, so all nodes read a shard's
-     * rows from its first replica, and only a third of a worker's files compete for its page cache.
-     */
-    public List<String> orderReplicas(List<String> replicas) {
-        List<String> ordered = new ArrayList<>(replicas.size());
-        int responsiveCount = 0;
-        for (String worker : replicas) {
-            ordered.add(isStalled(worker) ? ordered.size() : responsiveCount++, worker);
-        }
-        return ordered;
     }
 
     /** Returns whether {@code worker} has answered none of its watched calls for twice the minimum hedging delay. */

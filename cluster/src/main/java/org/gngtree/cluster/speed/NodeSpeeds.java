@@ -3,6 +3,7 @@ package org.gngtree.cluster.speed;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.gngtree.cluster.rpc.StragglerMonitor;
 
 /** Collects this node's next {@link SpeedReport}, and holds the leader's conclusions from those of all nodes. Thread-safe. */
@@ -36,7 +37,7 @@ public final class NodeSpeeds implements StragglerMonitor {
     }
 
     /** Returns the monitor of searches. They are hedged so early that a lost race does not make a node slow. */
-    public StragglerMonitor createSearchMonitor() {
+    public StragglerMonitor createSearchMonitor(Predicate<String> isSuspected) {
         return new StragglerMonitor() {
             @Override
             public void reportOverdueCall(String node) {
@@ -51,7 +52,7 @@ public final class NodeSpeeds implements StragglerMonitor {
 
             @Override
             public boolean isSlow(String node) {
-                return isSlowForSearches(node);
+                return isSlowForSearches(node) || isSuspected.test(node);
             }
         };
     }

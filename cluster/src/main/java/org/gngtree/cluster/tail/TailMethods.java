@@ -93,8 +93,8 @@ final class TailMethods {
             double[] bounds,
             long requestId,
             long timeoutNanos) {
-        Request withSegments(List<Segment> newSegments) {
-            return new Request(dataset, editRevision, newSegments, filter, queries, bounds, requestId, timeoutNanos);
+        Request withCall(long newRequestId, List<Segment> newSegments) {
+            return new Request(dataset, editRevision, newSegments, filter, queries, bounds, newRequestId, timeoutNanos);
         }
     }
 

@@ -17,6 +17,7 @@ import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.HitAccumulator;
 import org.gngtree.cluster.query.QueryParser;
+import org.gngtree.cluster.query.SearchCalls;
 import org.gngtree.cluster.query.SearchCodecs;
 import org.gngtree.cluster.query.SearchReply;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -101,7 +102,6 @@ public final class TailSearch {
         private final RequestMemory memory;
         private final List<HitAccumulator> accumulators = new ArrayList<>();
         private final List<SearchCounts> counts = new ArrayList<>();
-        private final long requestId = node.scheduler().getRandomLong();
         private final AtomicInteger callCount = new AtomicInteger();
         private final AtomicLong maxWorkerNanos = new AtomicLong();
 
@@ -228,25 +228,24 @@ public final class TailSearch {
                     filter,
                     sent.stream().map(Query::toBytes).toList(),
                     bounds,
-                    requestId,
+                    0,
                     deadline.limitWait(Deadline.MAX_TIMEOUT).toNanos());
             long maxReplyBytes = HitAccumulator.BYTES_PER_HIT
                     * sent.stream().mapToLong(Query::getMaxHitCount).sum();
+            SearchCalls calls = new SearchCalls(node, latencies, TailMethods.CHECK_PROGRESS, TailMethods.CANCEL);
+            Scatter<Segment, Part> scatter = new Scatter<>(
+                    (worker, group) -> calls.startCall(
+                            worker, requestId -> startCall(worker, method, request.withCall(requestId, group))),
+                    node.scheduler(),
+                    method.equals(TailMethods.SEARCH)
+                            ? latencies.createHedgePolicy(sent.size())
+                            : HedgePolicy.LARGE_QUERY,
+                    segment -> node.peers()
+                            .orderForQueries(plan.listWorkers(segment, node.getName(), node.peers()::isSuspected)));
             try {
-                new Scatter<Segment, Part>(
-                                (worker, group) -> startCall(worker, method, request.withSegments(group)),
-                                node.scheduler(),
-                                method.equals(TailMethods.SEARCH)
-                                        ? latencies.createHedgePolicy(sent.size())
-                                        : HedgePolicy.LARGE_QUERY,
-                                segment -> node.peers()
-                                        .orderForQueries(latencies.orderReplicas(
-                                                plan.listWorkers(segment, node.getName(), node.peers()::isSuspected))))
+                calls.controlCalls(latencies.limitExtraCalls(scatter))
                         .describeItemsWith(segment ->
                                 "the unindexed rows " + segment.findFirstId() + " to " + segment.findLastId())
-                        .checkProgressWith(
-                                (worker, _) -> node.peers().startCall(worker, TailMethods.CHECK_PROGRESS, requestId))
-                        .limitSubstitutes(latencies::tryAcquireHedge)
                         .delayRepeatedHedging()
                         .limitConcurrency(Math.clamp(
                                 node.memory().getLimitBytes(MemoryPool.MERGES) / Math.max(1, maxReplyBytes),
@@ -263,14 +262,7 @@ public final class TailSearch {
         /** Repeats the call with the chunks that the worker asks for. Each repetition has more of them. */
         private CompletableFuture<Part> startCall(String worker, RpcMethod<Request, Reply> method, Request request) {
             callCount.incrementAndGet();
-            CompletableFuture<Reply> call = node.peers().startCall(worker, method, request);
-            CompletableFuture<Boolean> callEnd = call.handle((_, _) -> true);
-            deadline.getCancellation().thenRun(() -> {
-                if (!callEnd.isDone()) {
-                    node.peers().startCall(worker, TailMethods.CANCEL, requestId);
-                }
-            });
-            return call.thenCompose(reply -> {
+            return node.peers().startCall(worker, method, request).thenCompose(reply -> {
                 if (reply.firstMissingIds().isEmpty()) {
                     SearchReply results = SearchCodecs.REPLY.decoder().apply(reply.results());
                     maxWorkerNanos.accumulateAndGet(results.workerNanos(), Math::max);
@@ -280,7 +272,7 @@ public final class TailSearch {
                         .map(segment -> attachSources(
                                 worker, segment, reply.firstMissingIds().get(segment.index())))
                         .toList();
-                return startCall(worker, method, request.withSegments(segments));
+                return startCall(worker, method, request.withCall(request.requestId(), segments));
             });
         }
 

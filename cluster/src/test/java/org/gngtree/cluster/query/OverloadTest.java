@@ -3,7 +3,6 @@ package org.gngtree.cluster.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -12,8 +11,6 @@ import org.junit.jupiter.api.Test;
 
 /** Tests the parts that keep an overload or a stalled worker from spreading. */
 class OverloadTest {
-    private static final List<String> REPLICAS = List.of("a", "b", "c");
-
     private final ManualScheduler scheduler = new ManualScheduler();
     private final WorkerLatencies latencies = new WorkerLatencies(scheduler, WorkerLatencies.BASE_HEDGE);
 
@@ -32,16 +29,16 @@ class OverloadTest {
     }
 
     @Test
-    void firstReplicaIsPreferredUnlessItIsStalled() {
+    void workerIsStalledWhileACallIsLongUnanswered() {
         latencies.timeCall("a", 1, () -> {
             scheduler.advanceTime(Duration.ofMillis(50));
-            assertThat(latencies.orderReplicas(REPLICAS)).isEqualTo(REPLICAS);
+            assertThat(latencies.isStalled("a")).isFalse();
             scheduler.advanceTime(Duration.ofMillis(100));
-            assertThat(latencies.orderReplicas(REPLICAS)).containsExactly("b", "c", "a");
+            assertThat(latencies.isStalled("a")).isTrue();
             return CompletableFuture.completedFuture(true);
         });
 
-        assertThat(latencies.orderReplicas(REPLICAS)).isEqualTo(REPLICAS);
+        assertThat(latencies.isStalled("a")).isFalse();
     }
 
     @Test

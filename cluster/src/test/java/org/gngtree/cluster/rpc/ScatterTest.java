@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Item i has replicas on nodes i, i + 1 and i + 2, modulo 5. A reply lists the items that it covers. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -147,9 +146,6 @@ class ScatterTest {
 
     /** The first replicas reply only after the budget has denied a hedge, so the count does not depend on timing. */
     @Test
-    @ExpectedToFail(
-            value = "K751: every overdue call is hedged without the budget, however many nodes are overdue",
-            withExceptions = AssertionError.class)
     void overdueCallsOfMoreThanTwoNodesNeedTheBudget() {
         CompletableFuture<Boolean> denial = new CompletableFuture<>();
         AtomicInteger hedgeCount = new AtomicInteger();

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -84,9 +83,6 @@ public final class QueryService {
     /** Separate, so that a backlog of prints refuses no latent. */
     private final QueryAdmission largeBatchAdmission;
 
-    /** The high half distinguishes the nodes. A collision can only delay a hedge, or cause a hedge or a failover. */
-    private final AtomicLong nextRequestId;
-
     public QueryService(
             NodeContext node,
             CatalogReader catalogReader,
@@ -94,7 +90,6 @@ public final class QueryService {
             InputRows inputRows,
             EditCache edits) {
         this.node = node;
-        this.nextRequestId = new AtomicLong((long) node.getName().hashCode() << Integer.SIZE);
         this.catalogReader = catalogReader;
         this.manifests = manifests;
         this.columns = new ColumnLookup(node, WorkerLatencies.BASE_HEDGE, edits);
@@ -274,15 +269,7 @@ public final class QueryService {
         return new SnapshotSearch.VersionIndex(
                 router,
                 memory -> new ShardQueryDispatcher(
-                                node,
-                                routes,
-                                snapshot.catalog(),
-                                snapshotKey,
-                                filter,
-                                nextRequestId.getAndIncrement(),
-                                deadline,
-                                memory)
-                        .cancelCallsAtEnd());
+                        node, routes, snapshot.catalog(), snapshotKey, filter, deadline, memory));
     }
 
     /** Returns the workers to which this node keeps its connections open. */

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class SearchRelay {
     private static final QueryPlan DIRECT_PLAN = new QueryPlan(QueryPlan.FanOut.DIRECT, null);
 
+    /** Release 0.5.0 recognizes this text, so it must stay below feature level 2. */
     private static final String WORKER_REFUSAL_PREFIX = "the replicas behind a relay refused the search: ";
 
     private final NodeContext node;
@@ -53,62 +54,57 @@ final class SearchRelay {
         node.rpc().registerAsyncHandler(SearchMethods.CANCEL_RELAY, runningRequests::cancelRequest);
     }
 
-    /** Returns whether another relay would only repeat the calls of a whole group, and be refused by the same workers. */
-    static boolean isRefusalOfWorkers(ApiException error) {
-        return String.valueOf(error.getMessage()).startsWith(WORKER_REFUSAL_PREFIX);
-    }
-
+    /** Replies {@link ErrorCode#OVERLOADED} only for a refusal by workers. Its own lack of memory makes the sender try another relay. */
     private SearchReply relayRequest(SearchRequest request) {
-        try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
+        ShardQueryDispatcher dispatcher = null;
+        try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES);
+                Deadline deadline = new Deadline(
+                        node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
             memory.addBytes(ShardQuery.estimateBytes(request.shardQueries()));
-            SearchReply reply = runQueries(request, memory);
-            node.rpc().awaitSendQueues(SearchMethods.RELAY.purpose());
-            return reply;
-        }
-    }
-
-    private SearchReply runQueries(SearchRequest request, RequestMemory memory) {
-        connectionWarmer.recordUse();
-        List<MergedResult> merged = new ArrayList<>();
-        for (ShardQuery shardQuery : request.shardQueries()) {
-            merged.add(new MergedResult(shardQuery.query(), SearchMethods.getHitLimit(request), memory));
-        }
-        try (Deadline deadline =
-                new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
-            ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
+            connectionWarmer.recordUse();
+            dispatcher = new ShardQueryDispatcher(
                     node,
                     routes,
                     findCatalog(request.getBuild()),
                     request.snapshot(),
                     request.filter(),
-                    request.requestId(),
                     deadline,
                     memory);
-            dispatcher.setBatchQueryCount(request.batchQueryCount());
-            Runnable removeCall =
-                    runningRequests.addCall(request.requestId(), dispatcher::isProgressing, deadline::cancelRequest);
-            try {
-                dispatcher.runQueries(
-                        "relay",
-                        request.shardQueries(),
-                        DIRECT_PLAN,
-                        index -> merged.get(index).getHits(),
-                        part -> merged.get(part.queryIndex()).addResult(part.result()));
-            } catch (ApiException error) {
-                // This relay's own lack of memory fails the deadline.
-                boolean isFromWorkers = error.getCode() == ErrorCode.OVERLOADED
-                        && dispatcher.hasRefusedShards()
-                        && !deadline.getExpiry().isDone();
-                throw isFromWorkers
-                        ? new ApiException(ErrorCode.OVERLOADED, WORKER_REFUSAL_PREFIX + error.getMessage())
-                        : error;
-            } finally {
-                removeCall.run();
+            SearchReply reply = runQueries(request, dispatcher, deadline, memory);
+            node.rpc().awaitSendQueues(SearchMethods.RELAY.purpose());
+            return reply;
+        } catch (ApiException error) {
+            if (error.getCode() != ErrorCode.OVERLOADED) {
+                throw error;
             }
-            List<SearchResult> results = new ArrayList<>();
-            merged.forEach(result -> results.add(result.getResult()));
-            return new SearchReply(results, dispatcher.getMaxWorkerNanos());
+            throw dispatcher != null && dispatcher.hasRefusalOfWorker()
+                    ? new ApiException(ErrorCode.OVERLOADED, WORKER_REFUSAL_PREFIX + error.getMessage())
+                    : new ApiException(ErrorCode.UNAVAILABLE, "relay " + node.getName() + ": " + error.getMessage());
         }
+    }
+
+    private SearchReply runQueries(
+            SearchRequest request, ShardQueryDispatcher dispatcher, Deadline deadline, RequestMemory memory) {
+        List<MergedResult> merged = new ArrayList<>();
+        for (ShardQuery shardQuery : request.shardQueries()) {
+            merged.add(new MergedResult(shardQuery.query(), SearchMethods.getHitLimit(request), memory));
+        }
+        dispatcher.setBatchQueryCount(request.batchQueryCount());
+        Runnable removeCall =
+                runningRequests.addCall(request.requestId(), dispatcher::isProgressing, deadline::cancelRequest);
+        try {
+            dispatcher.runQueries(
+                    "relay",
+                    request.shardQueries(),
+                    DIRECT_PLAN,
+                    index -> merged.get(index).getHits(),
+                    part -> merged.get(part.queryIndex()).addResult(part.result()));
+        } finally {
+            removeCall.run();
+        }
+        List<SearchResult> results = new ArrayList<>();
+        merged.forEach(result -> results.add(result.getResult()));
+        return new SearchReply(results, dispatcher.getMaxWorkerNanos());
     }
 
     /** The sender can learn of a new version a moment before this node does, or of its removal a moment later. */

@@ -109,11 +109,11 @@ final class SearchRoutes {
             rotated = new ArrayList<>(replicas);
             Collections.rotate(rotated, -replicaIndex);
         }
-        return node.peers().orderForQueries(workerLatencies.orderReplicas(rotated));
+        return node.peers().orderForQueries(rotated);
     }
 
     List<String> orderRelays(List<String> relays) {
-        return node.peers().orderForQueries(relayLatencies.orderReplicas(relays));
+        return node.peers().orderForQueries(relays);
     }
 
     private record CachedGroups(Map<String, Member> members, RelayGroups groups) {}

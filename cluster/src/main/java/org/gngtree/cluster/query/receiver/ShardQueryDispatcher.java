@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -24,6 +25,7 @@ import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.DeferredRows;
 import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.query.SearchCalls;
 import org.gngtree.cluster.query.SearchMethods;
 import org.gngtree.cluster.query.SearchReply;
 import org.gngtree.cluster.query.SearchRequest;
@@ -38,7 +40,6 @@ import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.SearchResult;
@@ -61,27 +62,19 @@ final class ShardQueryDispatcher {
     private final SnapshotKey snapshot;
     private final RowFilter filter;
     private final BuildKey build;
-    private final long requestId;
     private final Deadline deadline;
     private final RequestMemory memory;
     private final List<Explanation.Step> steps = new ArrayList<>();
 
-    /** Completes when the request is cancelled or has ended, or a step of a large batch is refused. The workers then drop its other calls. */
-    private final CompletableFuture<Boolean> abandonment = new CompletableFuture<>();
-
-    /** Whether a worker has refused a call of the current step. Replies set it on other threads. */
-    private volatile boolean hasRefusedShards;
-
     private int minBatchQueryCount;
-    private boolean isLargeBatch;
     private int callCount;
     private long maxWorkerNanos;
 
-    /** When the last confirmation of progress by a worker ends at the latest. */
-    private volatile long progressNanoTime;
+    /** Whether a worker has refused a search or a measurement. Replies set it on other threads. */
+    private volatile boolean hasRefusalOfWorker;
 
-    /** The longest time between two progress checks of the current step. */
-    private volatile Duration checkInterval = Duration.ZERO;
+    /** Whether the current step has had no reply from another node in the time that the first one may take. */
+    private volatile BooleanSupplier isCutOff = () -> false;
 
     ShardQueryDispatcher(
             NodeContext node,
@@ -89,7 +82,6 @@ final class ShardQueryDispatcher {
             Catalog catalog,
             SnapshotKey snapshot,
             RowFilter filter,
-            long requestId,
             Deadline deadline,
             RequestMemory memory) {
         this.node = node;
@@ -98,20 +90,8 @@ final class ShardQueryDispatcher {
         this.snapshot = snapshot;
         this.filter = filter;
         this.build = snapshot.build();
-        this.requestId = requestId;
-        progressNanoTime = node.scheduler().getNanoTime();
         this.deadline = deadline;
         this.memory = memory;
-        deadline.getCancellation().thenAccept(abandonment::complete);
-    }
-
-    /**
-     * Cancels the calls that still run when the request ends: those that have lost a race, and the siblings of a failed one. A relay must not
-     * do so, because a cancellation ends all calls of the request on a worker. Returns this dispatcher.
-     */
-    ShardQueryDispatcher cancelCallsAtEnd() {
-        deadline.getClosure().thenAccept(abandonment::complete);
-        return this;
     }
 
     /** Declares that the shard queries of this relay are a part of a batch of {@code queryCount}. */
@@ -129,7 +109,6 @@ final class ShardQueryDispatcher {
             QueryPlan plan,
             IntFunction<Hits> hitsFunction,
             Consumer<Part> sink) {
-        isLargeBatch = Math.max(minBatchQueryCount, shardQueries.size()) >= SearchRequest.LARGE_BATCH_QUERY_COUNT;
         List<Target> targets = listTargets(shardQueries);
         if (!routes.usesRelays(catalog, plan)) {
             DeferredRowResolver resolver = new DeferredRowResolver(shardQueries, sink);
@@ -163,7 +142,8 @@ final class ShardQueryDispatcher {
         }
         Scatter<Integer, Reply> scatter = createInteractiveScatter(
                 SearchMethods.RELAY,
-                routes.getRelayLatencies(),
+                new SearchCalls(
+                        node, routes.getRelayLatencies(), SearchMethods.CHECK_RELAY, SearchMethods.CANCEL_RELAY),
                 shardQueries,
                 groupIndex -> routes.orderRelays(groups.getRelays(groupIndex)),
                 groupIndexes -> {
@@ -172,21 +152,28 @@ final class ShardQueryDispatcher {
                             index -> relayTargets.addAll(Objects.requireNonNull(targetsByGroup.get(index))));
                     return relayTargets;
                 });
-        scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_RELAY, routes.getRelayLatencies()))
-                .endFailoverOn(SearchRelay::isRefusalOfWorkers);
+        // Another relay would repeat the calls of a whole group, and be refused by the same workers.
+        scatter.endFailoverOnRefusal();
         runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), reply -> reply.parts.forEach(sink));
     }
 
     /** Runs {@code shardQueries} with one of the {@link SearchMethods} for large answers. */
     void runLargeQueries(
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries, Consumer<Part> sink) {
+        SearchCalls calls = createWorkerCalls();
         Scatter<Target, Reply> scatter = new Scatter<>(
-                (worker, targets) ->
-                        startCall(worker, targets, shardQueries, request -> sendRequest(worker, method, request)),
+                (worker, targets) -> calls.startCall(
+                        worker,
+                        requestId -> startCall(
+                                worker,
+                                requestId,
+                                targets,
+                                shardQueries,
+                                request -> node.peers().startCall(worker, method, request))),
                 node.scheduler(),
                 HedgePolicy.LARGE_QUERY,
                 this::orderReplicas);
-        scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
+        calls.controlCalls(routes.getWorkerLatencies().limitExtraCalls(scatter));
         scatter.limitConcurrency(computeCallLimit(ShardQuery.estimateBytes(shardQueries)));
         runStep("large", scatter, listTargets(shardQueries), reply -> reply.parts.forEach(sink));
     }
@@ -203,14 +190,16 @@ final class ShardQueryDispatcher {
         return workers.size();
     }
 
-    /** Returns whether the slow calls, if any, have been confirmed as progressing. Any thread may call this. */
+    /**
+     * Returns false only if no worker replies to this node. Otherwise it hedges the slow calls itself, and another relay would repeat the
+     * finished ones. Any thread may call this.
+     */
     boolean isProgressing() {
-        return !node.tasks().hasElapsed(progressNanoTime, checkInterval);
+        return !isCutOff.getAsBoolean();
     }
 
-    /** Returns whether a call of the last step was refused. */
-    boolean hasRefusedShards() {
-        return hasRefusedShards;
+    boolean hasRefusalOfWorker() {
+        return hasRefusalOfWorker;
     }
 
     /** Returns the rounds of calls so far. */
@@ -224,74 +213,59 @@ final class ShardQueryDispatcher {
     }
 
     private List<double[]> measureRows(List<InputRows.Request> requests) {
-        return routes.getInputRows()
-                .measureRows(new ChunkLocator(node, catalog, build.id()), requests, RpcMethod.Purpose.QUERY, deadline);
+        try {
+            return routes.getInputRows()
+                    .measureRows(
+                            new ChunkLocator(node, catalog, build.id()), requests, RpcMethod.Purpose.QUERY, deadline);
+        } catch (ApiException error) {
+            recordError(error);
+            throw error;
+        }
+    }
+
+    private void recordError(ApiException error) {
+        if (error.getCode() == ErrorCode.OVERLOADED) {
+            hasRefusalOfWorker = true;
+        }
+    }
+
+    private SearchCalls createWorkerCalls() {
+        return new SearchCalls(
+                node, routes.getWorkerLatencies(), SearchMethods.CHECK_PROGRESS, SearchMethods.CANCEL_SEARCH);
     }
 
     private Scatter<Target, Reply> createWorkerScatter(
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries) {
-        return createInteractiveScatter(
-                        method, routes.getWorkerLatencies(), shardQueries, this::orderReplicas, items -> items)
-                .monitorStragglersWith(node.catalogClient().getSpeeds().createSearchMonitor())
-                .checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
+        return createInteractiveScatter(method, createWorkerCalls(), shardQueries, this::orderReplicas, items -> items)
+                .monitorStragglersWith(node.catalogClient().getSpeeds().createSearchMonitor(node.peers()::isSuspected));
     }
 
     private <I> Scatter<I, Reply> createInteractiveScatter(
             RpcMethod<SearchRequest, SearchReply> method,
-            WorkerLatencies latencies,
+            SearchCalls calls,
             List<ShardQuery> shardQueries,
             Function<I, List<String>> nodeFunction,
             Function<List<I>, List<Target>> targetFunction) {
-        Scatter.CallStarter<I, Reply> callStarter = (name, items) -> startCall(
+        WorkerLatencies latencies = calls.getLatencies();
+        Scatter.CallStarter<I, Reply> callStarter = (name, items) -> calls.startCall(
                 name,
-                targetFunction.apply(items),
-                shardQueries,
-                request ->
-                        latencies.sampleCall(request.shardQueries().size(), () -> sendRequest(name, method, request)));
+                requestId -> startCall(
+                        name,
+                        requestId,
+                        targetFunction.apply(items),
+                        shardQueries,
+                        request -> latencies.sampleCall(
+                                request.shardQueries().size(),
+                                () -> node.peers().startCall(name, method, request))));
         HedgePolicy hedgePolicy = latencies.createHedgePolicy(shardQueries.size());
-        checkInterval = hedgePolicy.maxDelay().plus(hedgePolicy.minDelay());
-        return new Scatter<>(callStarter, node.scheduler(), hedgePolicy, nodeFunction)
-                .limitSubstitutes(latencies::tryAcquireHedge)
+        long startNanoTime = node.scheduler().getNanoTime();
+        Duration replyTimeout = hedgePolicy.maxDelay().plus(hedgePolicy.minDelay());
+        isCutOff = () -> calls.areAllPeersSilent() && node.tasks().hasElapsed(startNanoTime, replyTimeout);
+        Scatter<I, Reply> scatter = new Scatter<>(callStarter, node.scheduler(), hedgePolicy, nodeFunction)
                 .delayRepeatedHedging()
                 .limitConcurrency(computeCallLimit(ShardQuery.estimateBytes(shardQueries)
                         + SearchMethods.computeMaxHitCount(shardQueries) * HitAccumulator.BYTES_PER_HIT));
-    }
-
-    /** Starts a call that is cancelled on node {@code name} too if the request is. */
-    private CompletableFuture<SearchReply> sendRequest(
-            String name, RpcMethod<SearchRequest, SearchReply> method, SearchRequest request) {
-        CompletableFuture<SearchReply> call = node.peers().startCall(name, method, request);
-        // Unlike the call, this future does not retain the reply.
-        CompletableFuture<Boolean> callEnd = call.handle((_, _) -> true);
-        abandonment.thenRun(() -> {
-            if (!callEnd.isDone()) {
-                node.peers()
-                        .startCall(
-                                name,
-                                method.equals(SearchMethods.RELAY)
-                                        ? SearchMethods.CANCEL_RELAY
-                                        : SearchMethods.CANCEL_SEARCH,
-                                requestId);
-            }
-        });
-        return call;
-    }
-
-    /** Other requests avoid a node until it confirms progress or ends the call. */
-    private Scatter.ProgressCheck createProgressCheck(RpcMethod<Long, Boolean> method, WorkerLatencies latencies) {
-        return (name, callEnd) -> {
-            CompletableFuture<Boolean> check = node.peers().startCall(name, method, requestId);
-            latencies.watchCall(
-                    name,
-                    () -> check.thenCompose(isProgressing -> {
-                        if (!isProgressing) {
-                            return callEnd.thenApply(_ -> false);
-                        }
-                        progressNanoTime = node.scheduler().getNanoTime() + Scatter.MAX_CONFIRMATION.toNanos();
-                        return check;
-                    }));
-            return check;
-        };
+        return calls.controlCalls(latencies.limitExtraCalls(scatter));
     }
 
     /** Keeps the messages of a large batch independent of the number of workers. */
@@ -307,19 +281,14 @@ final class ShardQueryDispatcher {
         long startNanos = deadline.getElapsedNanos();
         callCount = 0;
         maxWorkerNanos = 0;
-        hasRefusedShards = false;
         deadline.checkNotExpired();
         try {
-            scatter.reportHedgesTo(() -> node.workCounters().addCount(WorkCounters.Event.SEARCH_HEDGE, 1));
             scatter.abortOn(deadline.getExpiry()).streamReplies(items, reply -> {
                 deadline.checkNotExpired();
                 maxWorkerNanos = Math.max(maxWorkerNanos, reply.workerNanos);
                 sink.accept(reply);
             });
         } catch (ApiException error) {
-            if (error.getCode() == ErrorCode.OVERLOADED && isLargeBatch) {
-                abandonment.complete(true);
-            }
             // A worker that waits for rows fails at the deadline too, and its error can overtake this node's timer.
             deadline.checkNotExpired();
             throw error;
@@ -366,6 +335,7 @@ final class ShardQueryDispatcher {
     /** Sends the parts of {@code shardQueries} that concern {@code targets}, and counts the hits of the reply when it arrives. */
     private CompletableFuture<Reply> startCall(
             String name,
+            long requestId,
             List<Target> targets,
             List<ShardQuery> shardQueries,
             Function<SearchRequest, CompletableFuture<SearchReply>> sender) {
@@ -397,8 +367,8 @@ final class ShardQueryDispatcher {
                         sentQueries))
                 .whenComplete((_, error) -> {
                     memory.removeBytes(requestBytes);
-                    if (error != null && Tasks.toApiException(error).getCode() == ErrorCode.OVERLOADED) {
-                        hasRefusedShards = true;
+                    if (error != null) {
+                        recordError(Tasks.toApiException(error));
                     }
                 })
                 .thenApply(reply -> {
