@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * requests as it completes in {@link #TARGET_LATENCY} has that latency, so that count is the limit. See
  * journal/query-speed.md.
  *
+ * <p>A node that receives few requests has a minimum limit instead, and the sum of those can exceed the capacity of the slowest worker. An
+ * {@link OverloadWindow} therefore lowers it after a request was refused by workers, or as soon as single kNN queries are slow. The excess
+ * is then refused here, before any worker has searched for it.
+ *
  * <p>A fault or a restart lowers the capacity for longer than a burst lasts. Requests above the limit therefore wait in a queue,
  * where they use no processor, until the backlog has proved to be permanent. See journal/K19-worker-loss-under-load.md.
  *
@@ -64,6 +68,11 @@ final class QueryAdmission {
     /** When the searches of the last {@link #TARGET_LATENCY} succeeded, in ascending order. */
     private final Deque<Long> completionNanoTimes = new ArrayDeque<>();
 
+    private final OverloadWindow overloadWindow;
+
+    /** A slower kNN search is a sign of overload. */
+    private long maxKnnNanos = Long.MAX_VALUE;
+
     private int runningCount;
     private int runningKnnCount;
 
@@ -98,6 +107,13 @@ final class QueryAdmission {
         this.scheduler = scheduler;
         this.maxRequestCount = maxRequestCount;
         newestFirstEndNanoTime = scheduler.getNanoTime();
+        overloadWindow = new OverloadWindow(scheduler.getCoreCount(), scheduler.getNanoTime());
+    }
+
+    /** Declares that the requests are single queries, whose kNN searches are slow only in a backlog. Returns this admission. */
+    synchronized QueryAdmission limitKnnLatency() {
+        maxKnnNanos = MAX_BACKLOG_DURATION.toNanos();
+        return this;
     }
 
     /** Returns an admission with its own adaptive limit, which shares {@code maxRequestCount} with this one. Even in a burst, at most {@code runningLimit} run in it. */
@@ -128,12 +144,16 @@ final class QueryAdmission {
                     .awaitDone(CompletableFuture.anyOf(waiter.admission, deadline.getCancellation()), maxWait);
             refuseIfQueued(waiter);
         }
-        boolean hasSucceeded = false;
+        long startNanoTime = scheduler.getNanoTime();
+        Outcome outcome = Outcome.FAILED;
         try {
             search.run();
-            hasSucceeded = true;
+            outcome = Outcome.ANSWERED;
+        } catch (ApiException error) {
+            outcome = error.getCode() == ErrorCode.OVERLOADED ? Outcome.REFUSED : Outcome.FAILED;
+            throw error;
         } finally {
-            finishRequest(isKnn, hasSucceeded).forEach(admitted -> admitted.admission.complete(true));
+            finishRequest(isKnn, outcome, startNanoTime).forEach(admitted -> admitted.admission.complete(true));
         }
     }
 
@@ -153,7 +173,8 @@ final class QueryAdmission {
         if (runningCount >= maxRunningCount) {
             throw recordRefusal();
         }
-        if (backlogNanos <= MAX_BACKLOG_DURATION.toNanos() || isWithinLimit(limit, isKnn)) {
+        boolean isBurst = backlogNanos <= MAX_BACKLOG_DURATION.toNanos() && !overloadWindow.isActive(nanoTime);
+        if (isBurst || isWithinLimit(limit, isKnn)) {
             requestCount.incrementAndGet();
             countStart(isKnn);
             return null;
@@ -185,18 +206,23 @@ final class QueryAdmission {
     }
 
     /** Returns the waiters that are admitted instead, which the caller wakes outside the monitor. */
-    private synchronized List<Waiter> finishRequest(boolean isKnn, boolean hasSucceeded) {
+    private synchronized List<Waiter> finishRequest(boolean isKnn, Outcome outcome, long startNanoTime) {
         runningCount--;
         requestCount.decrementAndGet();
         runningKnnCount -= isKnn ? 1 : 0;
-        if (hasSucceeded) {
-            completionNanoTimes.addLast(scheduler.getNanoTime());
+        long nanoTime = scheduler.getNanoTime();
+        if (outcome == Outcome.ANSWERED) {
+            completionNanoTimes.addLast(nanoTime);
+        }
+        if (outcome == Outcome.REFUSED || (isKnn && nanoTime - startNanoTime > maxKnnNanos)) {
+            overloadWindow.recordOverload(computeMinLimit(), startNanoTime, nanoTime);
+        } else if (outcome == Outcome.ANSWERED) {
+            overloadWindow.recordTimelyAnswer();
         }
         int limit = computeLimit();
         List<Waiter> admitted = new ArrayList<>();
-        Iterator<Waiter> iterator = scheduler.getNanoTime() - newestFirstEndNanoTime < 0
-                ? waiters.descendingIterator()
-                : waiters.iterator();
+        Iterator<Waiter> iterator =
+                nanoTime - newestFirstEndNanoTime < 0 ? waiters.descendingIterator() : waiters.iterator();
         while (iterator.hasNext()) {
             Waiter waiter = iterator.next();
             if (isWithinLimit(limit, waiter.isKnn)) {
@@ -213,7 +239,7 @@ final class QueryAdmission {
         while (!completionNanoTimes.isEmpty() && nanoTime - completionNanoTimes.getFirst() > TARGET_LATENCY.toNanos()) {
             completionNanoTimes.removeFirst();
         }
-        return Math.max(computeMinLimit(), completionNanoTimes.size());
+        return Math.max(overloadWindow.applyToLimit(computeMinLimit(), nanoTime), completionNanoTimes.size());
     }
 
     private int computeMinLimit() {
@@ -238,6 +264,12 @@ final class QueryAdmission {
                 "queries arrive faster than the cluster answers them: this node runs " + runningCount + ", queues "
                         + waiters.size() + " and completed " + completionNanoTimes.size() + " in the last "
                         + TARGET_LATENCY.toSeconds() + " s; retry later");
+    }
+
+    private enum Outcome {
+        ANSWERED,
+        REFUSED,
+        FAILED
     }
 
     /** A queued request. {@code admission} completes once it counts as running. */

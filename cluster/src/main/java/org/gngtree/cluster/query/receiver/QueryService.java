@@ -99,7 +99,7 @@ public final class QueryService {
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
         IntSupplier nodeCounter = () -> node.getCatalog().members().size();
-        this.admission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_QUERY_COUNT);
+        this.admission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_QUERY_COUNT).limitKnnLatency();
         this.batchAdmission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_BATCH_COUNT);
         this.largeBatchAdmission = batchAdmission.createSibling(MAX_LARGE_BATCH_COUNT);
     }
