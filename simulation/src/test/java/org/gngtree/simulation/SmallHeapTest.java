@@ -28,6 +28,7 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -38,6 +39,7 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.simulation.cluster.ClusterListener;
@@ -60,6 +62,7 @@ class SmallHeapTest {
     private static final int TENTH_HEAP_ROW_COUNT = 4000;
 
     private final List<MemoryBudget> budgets = new ArrayList<>();
+    private final List<WorkCounters> workCounters = new ArrayList<>();
     private final List<String> openedNames = new ArrayList<>();
     private final Map<String, Long> peakBytesByPool = new TreeMap<>();
 
@@ -226,6 +229,44 @@ class SmallHeapTest {
                     .filteredOn(BlobKind.INDEX::matchesName)
                     .isNotEmpty()
                     .allMatch(name -> Collections.frequency(openedNames, name) <= 2);
+        });
+    }
+
+    /** Each version takes 27% of the heap, as with 10M rows of 64 dimensions per worker and 4 GiB. */
+    @Test
+    void noQueryLoadsAnIndexAfterTheSwitchBetweenTwoLargeVersions() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 21 * TENTH_HEAP_ROW_COUNT);
+            long buildId = submitBuild(scripted, 2);
+            while (!scripted.builds.getStatus(buildId).state().isFinal()) {
+                requireAnswer(scripted, QueryRequest.createKnn(new float[2], 1));
+            }
+            requireSmallAnswers(scripted, 2);
+            assertThat(peakBytesByPool.get("shard_cache")).isGreaterThan(8 * HEAP_BYTES * 2 / 5);
+            assertThat(workCounters).allMatch(counters -> counters.getCount(WorkCounters.Event.INDEX_LOAD) == 0);
+        });
+    }
+
+    /** The indexes of an older version have the priority of a requested standby index. */
+    @Test
+    void requestedIndexesDoNotDisplaceIdleServingOnes() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 28 * TENTH_HEAP_ROW_COUNT);
+            long buildId = submitBuild(scripted, 2);
+            awaitCommit(scripted, buildId);
+            requireSmallAnswers(scripted, 2);
+            scripted.client.sleep(Duration.ofMinutes(2));
+            openedNames.clear();
+
+            requireSmallAnswers(scripted, 1);
+            requireSmallAnswers(scripted, 2);
+
+            assertThat(openedNames)
+                    .filteredOn(BlobKind.INDEX::matchesName)
+                    .isNotEmpty()
+                    .noneMatch(name -> BlobNames.getOwnerId(name) == buildId);
         });
     }
 
@@ -475,6 +516,15 @@ class SmallHeapTest {
         }
     }
 
+    /** Sends queries that together reach most shards of {@code version}, and whose own memory displaces no index. */
+    private static void requireSmallAnswers(ScriptedCluster scripted, long version) {
+        for (long id = 0; id < 100; id++) {
+            requireAnswer(
+                    scripted,
+                    QueryRequest.createKnn(scripted.dataset.getRow(id), 1).withVersion(version));
+        }
+    }
+
     private static void requireAnswer(ScriptedCluster scripted, QueryRequest request) {
         assertThat(scripted.queries.sendQuery(scripted.cluster.getNode("worker-0"), request, false, 0))
                 .isEmpty();
@@ -533,6 +583,7 @@ class SmallHeapTest {
                 new NodeRuntime(runtime.scheduler(), runtime.transport(), recordOpenedFiles(runtime.disk())),
                 log);
         budgets.add(node.getMemoryBudget());
+        workCounters.add(node.getWorkCounters());
         node.start();
         return node.getApi();
     }

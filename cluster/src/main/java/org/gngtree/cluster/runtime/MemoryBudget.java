@@ -64,7 +64,7 @@ public final class MemoryBudget {
         return getState(pool).limitBytes;
     }
 
-    synchronized long getReservedBytes(MemoryPool pool) {
+    public synchronized long getReservedBytes(MemoryPool pool) {
         return getState(pool).reservedBytes;
     }
 
@@ -73,7 +73,7 @@ public final class MemoryBudget {
         return getShardCacheCapacity(MemoryPool.BORROWING_FRACTION);
     }
 
-    /** The same for {@link MemoryPool#UPCOMING_FRACTION} or {@link MemoryPool#SERVING_FRACTION}. */
+    /** The same for {@link MemoryPool#SERVING_FRACTION}. */
     public synchronized long getShardCacheCapacity(double heapFraction) {
         PoolState cache = getState(MemoryPool.SHARD_CACHE);
         long manifestBytes = getState(MemoryPool.MANIFEST_CACHE).reservedBytes

@@ -52,8 +52,8 @@ public enum MemoryPool {
     TAIL_CACHE(1.0 / 8, 0),
     /** Decoded manifests and their routers, which can be read again from disk. It lies outside {@link #TOTAL_FRACTION}. */
     MANIFEST_CACHE(1.0 / 16, 0),
-    /** Resident index files. */
-    SHARD_CACHE(3.0 / 7, 0),
+    /** Resident index files. It holds those of the serving version and of its successor at a commit. */
+    SHARD_CACHE(5.0 / 8, 0),
     /** The catalog above {@link #UNCHARGED_CATALOG_FRACTION}. It ignores its limit, and reduces what other pools can take. */
     CATALOG(0, 0);
 
@@ -77,9 +77,6 @@ public enum MemoryPool {
      * their codes saturate the worker, so its build would never return that memory. See journal/night-latency.md.
      */
     public static final double SERVING_FRACTION = 13.0 / 16;
-
-    /** The same for loading the indexes of a running build. It leaves room for {@link #SORTS}, which would evict them again. */
-    public static final double UPCOMING_FRACTION = 1.0 / 2;
 
     /** The largest subtree that one worker builds. */
     public static final double SUBTREE_FRACTION = 1.0 / 16;

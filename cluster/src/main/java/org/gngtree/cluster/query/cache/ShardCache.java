@@ -8,13 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
@@ -35,24 +37,17 @@ import org.gngtree.core.shard.ShardIndex;
  * The index files that are resident on this worker. A file's name determines its contents, so an entry stays valid if the
  * file is damaged or replaced. Thread-safe.
  *
- * <p>The indexes that the worker answers for are loaded in advance, so that a new version is ready before it takes traffic.
- * Its other replicas, the standby indexes, are loaded while they leave room for the next version, and otherwise on demand.
- * They are evicted first, so hedged calls do not displace what the worker's own calls need. The indexes of a running build follow them.
+ * <p>The indexes of the latest versions and of a running build are loaded in advance, as far as their {@link ShardPriority} has room.
  *
- * <p>An index that does not fit has its codes paged out. If it does not fit even then, it serves only the searches that waited for it.
+ * <p>A requested index that does not fit has its codes paged out. If it does not fit even then, it serves only the searches that waited for it.
  * Evicting the least recently used one instead would make queries that need more than the cache reread every file. See journal/worker-memory.md.
  */
 public final class ShardCache {
-    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
+    /** An index of an older version is evicted once it is unused for this long. */
+    private static final Duration OLD_VERSION_TIMEOUT = Duration.ofSeconds(2);
 
-    /** The codes of an index that is unused for this long give way to those of one in use. */
-    private static final Duration CODE_IDLE_TIMEOUT = Duration.ofMinutes(1);
-
-    /** The share of the budget up to which standby indexes are loaded in advance. */
-    private static final double STANDBY_LOAD_SHARE = 0.65;
-
-    /** The share of the budget above which idle standby indexes are evicted. */
-    private static final double STANDBY_KEEP_SHARE = 0.85;
+    /** An index is in use for this long after a request. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     /** One index is searched while the next is read. */
     private static final int MIN_DEMAND_LOAD_COUNT = 2;
@@ -64,7 +59,6 @@ public final class ShardCache {
     private final BlobStore store;
     private final ShardRoles roles;
     private final Function<String, CodeFile> codeFiles;
-    private final long budgetBytes;
     private final MemoryBudget.Reservation reservation;
     private final Memoizer<String, Boolean> preloads = new Memoizer<>();
 
@@ -82,10 +76,10 @@ public final class ShardCache {
         this.roles = roles;
         this.node = node;
         this.store = store;
-        this.budgetBytes = node.memory().getLimitBytes(MemoryPool.SHARD_CACHE);
+        long budgetBytes = node.memory().getLimitBytes(MemoryPool.SHARD_CACHE);
         this.reservation = node.memory().openReservation(MemoryPool.SHARD_CACHE);
         this.demandPermits = new Semaphore(MIN_DEMAND_LOAD_COUNT + (int) (budgetBytes / BUDGET_BYTES_PER_LOAD), true);
-        node.memory().setReclaimer(this::returnBorrowedMemory);
+        node.memory().setReclaimer(this::enforceLimits);
     }
 
     /** Runs {@code action} on index {@code name}. It must be short, because other loads may wait for its end. */
@@ -117,19 +111,10 @@ public final class ShardCache {
         return lease;
     }
 
-    /** Loads index {@code name} as background work, if it fits without evicting one that queries use. */
-    void preloadShard(String name) {
-        preloadShard(name, roles.isPublished(name) ? MemoryPool.BORROWING_FRACTION : MemoryPool.UPCOMING_FRACTION);
-    }
-
-    /** Like {@link #preloadShard(String)}, for a build whose other tasks have ended. */
-    void preloadShardForCommit(String name) {
-        preloadShard(name, MemoryPool.BORROWING_FRACTION);
-    }
-
-    private void preloadShard(String name, double heapFraction) {
-        preloads.computeShared(
-                name, () -> matchesEntry(name, entry -> !entry.shard.isPagedOut()) || tryPreload(name, heapFraction));
+    /** Loads index {@code name} as background work. Returns false if it would displace one of its own or a higher priority. */
+    boolean preloadShard(String name) {
+        return preloads.computeShared(
+                name, () -> matchesEntry(name, entry -> !entry.shard.isPagedOut()) || tryPreload(name));
     }
 
     /** Loads the indexes that are about to be searched, and evicts those of other versions once they are idle. */
@@ -140,40 +125,50 @@ public final class ShardCache {
                 ranksByName.put(name, roles.getReplicaRank(name));
             }
         }
-        evictEntries(entry -> !ranksByName.containsKey(entry.name) && isIdle(entry), () -> true);
-        evictIdleStandbyEntries(0);
-        returnBorrowedMemory();
-        ranksByName.entrySet().stream()
-                .filter(rank -> rank.getValue() != ShardRoles.NO_RANK)
-                .sorted(Map.Entry.comparingByValue())
-                .forEachOrdered(rank -> preloadShard(rank.getKey()));
+        listEntries().stream()
+                .filter(entry -> !ranksByName.containsKey(entry.name) && isUnusedFor(entry, OLD_VERSION_TIMEOUT))
+                .forEach(this::evictEntry);
+        enforceLimits();
+        // The next task of a build would evict the indexes that were loaded between two of its steps.
+        boolean isBuilding = node.memory().getReservedBytes(MemoryPool.BUILD_TASKS) > 0;
+        List<String> names = ranksByName.keySet().stream()
+                .filter(name -> ranksByName.get(name) != ShardRoles.NO_RANK && (!isBuilding || roles.isServing(name)))
+                .toList();
+        for (String name : sortByUrgency(names, ranksByName)) {
+            if (!preloadShard(name)) {
+                return;
+            }
+        }
     }
 
-    private boolean tryPreload(String name, double heapFraction) {
+    private synchronized List<String> sortByUrgency(List<String> names, Map<String, Integer> ranksByName) {
+        Set<String> usedNames = entries.values().stream()
+                .filter(this::isInUse)
+                .map(entry -> entry.name)
+                .collect(Collectors.toSet());
+        return names.stream()
+                .sorted(Comparator.<String, Integer>comparing(ranksByName::get)
+                        .thenComparing(name -> !usedNames.contains(name)))
+                .toList();
+    }
+
+    private boolean tryPreload(String name) {
         long byteCount = estimateBytes(name);
-        boolean isPreferred = roles.isPreferred(name);
-        boolean isServing = roles.isServing(name);
-        boolean isInUse = matchesEntry(name, entry -> !isIdle(entry));
-        BooleanSupplier lacksRoom = () -> !fitsShare(
-                byteCount,
-                isPreferred ? 1 : STANDBY_LOAD_SHARE,
-                isServing ? MemoryPool.SERVING_FRACTION : heapFraction);
-        if (isPreferred) {
-            evictIdleStandbyEntries(byteCount);
+        ShardPriority priority = getPriority(name, false);
+        boolean isUrgent = priority == ShardPriority.SERVING && matchesEntry(name, this::isInUse);
+        // The size of a running load is not yet that of an entry.
+        long requiredBytes = byteCount + residentBytes.get() - sumEntryBytes(ShardPriority.STANDBY);
+        if (isUrgent) {
+            shrinkEntries(priority, requiredBytes, entry -> !isInUse(entry), this::pageOutEntry);
         }
-        if (isServing && isInUse) {
-            evictEntries(this::isUpcoming, lacksRoom);
+        if (computeFreeBytes(priority) < requiredBytes) {
+            return false;
         }
-        if (isPreferred && isInUse) {
-            pageOutEntries(entry -> isUnusedFor(entry, CODE_IDLE_TIMEOUT), lacksRoom);
-        }
+        displaceEntries(priority, byteCount);
         // Searches that read paged-out codes can starve background work, which would then never end their overload.
-        Scheduler.WorkClass workClass =
-                isServing && isInUse ? Scheduler.WorkClass.EXPENSIVE_QUERY : Scheduler.WorkClass.BACKGROUND;
-        return !lacksRoom.getAsBoolean()
-                && Tasks.tryAction(
-                        "Loading " + name,
-                        () -> insertEntry(loadEntry(name, workClass)).close());
+        Scheduler.WorkClass workClass = isUrgent ? Scheduler.WorkClass.EXPENSIVE_QUERY : Scheduler.WorkClass.BACKGROUND;
+        Tasks.tryAction("Loading " + name, () -> insertEntry(loadEntry(name, workClass)));
+        return true;
     }
 
     private void serveWaiters(String name) {
@@ -202,10 +197,14 @@ public final class ShardCache {
                 return preloaded.get();
             }
             node.workCounters().addCount(WorkCounters.Event.INDEX_LOAD, 1);
-            boolean fits = makeRoom(name);
+            ShardPriority priority = getPriority(name, true);
+            displaceEntries(priority, estimateBytes(name));
             Entry entry = loadEntry(name, Scheduler.WorkClass.EXPENSIVE_QUERY);
-            if (fits || makeRoomWithoutCodes(entry)) {
-                return insertEntry(entry);
+            if (tryMakeRoom(entry, priority)) {
+                // The lease keeps the entry until the searches have theirs.
+                Lease lease = new Lease(entry);
+                insertEntry(entry);
+                return lease;
             }
             isTransient = true;
             entry.isTransient = true;
@@ -225,102 +224,95 @@ public final class ShardCache {
         try {
             ShardIndex shard = store.streamBlob(name, workClass, source -> ShardIndex.open(source, name));
             loadedBytes = shard.getMemoryBytes();
-            return new Entry(name, shard);
+            return new Entry(name, shard, node.scheduler().getNanoTime());
         } finally {
             addResidentBytes(loadedBytes - estimatedBytes);
         }
     }
 
-    /** Returns a lease of {@code entry}, which replaces a paged-out one, or of the one that a concurrent load has inserted. */
-    private Lease insertEntry(Entry entry) {
-        Lease lease;
-        Entry dropped;
+    /** Inserts {@code entry} in place of a paged-out one, or of one that a concurrent load has inserted. */
+    private void insertEntry(Entry entry) {
+        Entry replaced;
         synchronized (this) {
-            Entry existing = entries.get(entry.name);
-            boolean isInserted = existing == null || existing.shard.isPagedOut();
-            dropped = isInserted ? entries.put(entry.name, entry) : entry;
-            lease = tryAcquireShard(entry.name).orElseThrow();
+            replaced = entries.put(entry.name, entry);
+            entry.wasRequested |= replaced != null && isInUse(replaced);
         }
-        if (dropped != null) {
-            releaseBytesAbove(dropped, 0);
+        if (replaced != null) {
+            releaseBytesAbove(replaced, 0);
         }
-        return lease;
+        enforceLimits();
     }
 
-    /** Evicts what is worth less than index {@code name}, and returns whether that fits. */
-    private boolean makeRoom(String name) {
-        long byteCount = estimateBytes(name);
-        BooleanSupplier lacksRoom = () -> !fitsShare(byteCount, 1, MemoryPool.SERVING_FRACTION);
-        evictIdleStandbyEntries(byteCount);
+    /** Returns whether {@code loaded} fits, if necessary without its codes and those of other indexes of its {@code priority}. */
+    private boolean tryMakeRoom(Entry loaded, ShardPriority priority) {
+        shrinkEntries(priority, loaded.shard.getMemoryBytes(), entry -> !isInUse(entry), this::pageOutEntry);
+        if (computeFreeBytes(priority) < loaded.shard.getMemoryBytes()) {
+            pageOutEntry(loaded);
+        }
+        long byteCount = loaded.shard.getMemoryBytes();
+        shrinkEntries(priority, byteCount, _ -> true, this::pageOutEntry);
+        shrinkEntries(priority, byteCount, entry -> !isInUse(entry), this::evictEntry);
+        return computeFreeBytes(priority) >= byteCount;
+    }
+
+    private void enforceLimits() {
+        for (ShardPriority priority : ShardPriority.values()) {
+            enforceLimit(priority, 0);
+        }
+    }
+
+    /** Takes the memory for a load of {@code byteCount} bytes from the lower priorities, as far as it will fit its own {@code priority}. */
+    private void displaceEntries(ShardPriority priority, long byteCount) {
+        long addedBytes = Math.min(byteCount, computeFreeBytes(priority));
+        for (ShardPriority other : ShardPriority.values()) {
+            if (other.compareTo(priority) > 0) {
+                enforceLimit(other, addedBytes);
+            }
+        }
+    }
+
+    private void enforceLimit(ShardPriority priority, long addedBytes) {
+        if (priority.isSearched()) {
+            shrinkEntries(priority, addedBytes, _ -> true, this::pageOutEntry);
+        }
+        shrinkEntries(priority, addedBytes, _ -> true, this::evictEntry);
+    }
+
+    /** Applies {@code action} to the entries of {@code priority} that match {@code filter}, least recently used first, until {@code addedBytes} fit. */
+    private void shrinkEntries(
+            ShardPriority priority, long addedBytes, Predicate<Entry> filter, Consumer<Entry> action) {
+        long missingBytes = addedBytes - computeFreeBytes(priority);
+        if (missingBytes <= 0) {
+            return;
+        }
+        for (Entry entry : listEntriesByLastUse()) {
+            if (missingBytes > 0 && getPriority(entry) == priority && filter.test(entry)) {
+                long previousBytes = entry.countedBytes.get();
+                action.accept(entry);
+                missingBytes -= previousBytes - entry.countedBytes.get();
+            }
+        }
+    }
+
+    private long computeFreeBytes(ShardPriority priority) {
+        return priority.computeLimitBytes(node.memory()) - sumEntryBytes(priority);
+    }
+
+    private ShardPriority getPriority(Entry entry) {
+        return getPriority(entry.name, isInUse(entry));
+    }
+
+    private ShardPriority getPriority(String name, boolean isRequested) {
         if (roles.isPreferred(name)) {
-            evictEntries(entry -> !roles.isPreferred(entry.name), lacksRoom);
+            return roles.isPublished(name) ? ShardPriority.SERVING : ShardPriority.UPCOMING;
         }
-        evictEntries(this::isUpcoming, lacksRoom);
-        return !lacksRoom.getAsBoolean();
+        return isRequested ? ShardPriority.REQUESTED : ShardPriority.STANDBY;
     }
 
-    /** Pages out the codes of {@code loaded}, and those of as many others as necessary. Returns whether it then fits. */
-    private boolean makeRoomWithoutCodes(Entry loaded) {
-        pageOutEntry(loaded);
-        BooleanSupplier lacksRoom = () -> exceedsCapacity(loaded.shard.getMemoryBytes(), MemoryPool.SERVING_FRACTION);
-        evictEntries(this::isUpcoming, lacksRoom);
-        pageOutEntries(
-                entry -> roles.isPreferred(loaded.name) || !roles.isPreferred(entry.name) || isIdle(entry), lacksRoom);
-        evictEntries(this::isIdle, lacksRoom);
-        return !lacksRoom.getAsBoolean();
-    }
-
-    private boolean exceedsCapacity(long addedBytes, double heapFraction) {
-        return sumEntryBytes() + addedBytes > node.memory().getShardCacheCapacity(heapFraction);
-    }
-
-    private void returnBorrowedMemory() {
-        BooleanSupplier exceedsCapacity = () -> exceedsCapacity(0, MemoryPool.BORROWING_FRACTION);
-        evictEntries(entry -> isIdle(entry) && !roles.isPreferred(entry.name), exceedsCapacity);
-        evictEntries(this::isUpcoming, exceedsCapacity);
-
-        BooleanSupplier exceedsServingCapacity = () -> exceedsCapacity(0, MemoryPool.SERVING_FRACTION);
-        if (!exceedsServingCapacity.getAsBoolean()) {
-            return;
-        }
-
-        pageOutEntries(entry -> !roles.isPreferred(entry.name), exceedsServingCapacity);
-        evictEntries(entry -> !roles.isPreferred(entry.name), exceedsServingCapacity);
-        pageOutEntries(_ -> true, exceedsServingCapacity);
-        evictEntries(_ -> true, exceedsServingCapacity);
-    }
-
-    private boolean isUpcoming(Entry entry) {
-        return !roles.isPublished(entry.name) && roles.isPreferred(entry.name);
-    }
-
-    private void evictIdleStandbyEntries(long requiredBytes) {
-        evictEntries(
-                entry -> isIdle(entry) && !roles.isPreferred(entry.name),
-                () -> !fitsShare(requiredBytes, STANDBY_KEEP_SHARE, MemoryPool.BORROWING_FRACTION));
-    }
-
-    /** Evicts the unused entries that match {@code filter}, least recently used first, while {@code condition} holds. */
-    private void evictEntries(Predicate<Entry> filter, BooleanSupplier condition) {
-        if (!condition.getAsBoolean()) {
-            return;
-        }
-        for (Entry entry : listEntriesByLastUse()) {
-            if (filter.test(entry) && condition.getAsBoolean() && removeUnusedEntry(entry)) {
-                releaseBytesAbove(entry, 0);
-            }
-        }
-    }
-
-    /** Like {@link #evictEntries}, but frees only the codes, also of entries in use. */
-    private void pageOutEntries(Predicate<Entry> filter, BooleanSupplier condition) {
-        if (!condition.getAsBoolean()) {
-            return;
-        }
-        for (Entry entry : listEntriesByLastUse()) {
-            if (!entry.shard.isPagedOut() && filter.test(entry) && condition.getAsBoolean()) {
-                pageOutEntry(entry);
-            }
+    /** Does nothing if {@code entry} is leased. */
+    private void evictEntry(Entry entry) {
+        if (removeUnusedEntry(entry)) {
+            releaseBytesAbove(entry, 0);
         }
     }
 
@@ -342,15 +334,21 @@ public final class ShardCache {
                 : 0;
     }
 
+    private synchronized List<Entry> listEntries() {
+        return List.copyOf(entries.values());
+    }
+
     private synchronized List<Entry> listEntriesByLastUse() {
         return entries.values().stream()
                 .sorted(Comparator.comparingLong(entry -> entry.lastUseNanoTime))
                 .toList();
     }
 
-    private synchronized long sumEntryBytes() {
-        return entries.values().stream()
-                .mapToLong(entry -> entry.shard.getMemoryBytes())
+    /** Returns the size of the entries of {@code minPriority} and the higher priorities. */
+    private long sumEntryBytes(ShardPriority minPriority) {
+        return listEntries().stream()
+                .filter(entry -> getPriority(entry).compareTo(minPriority) <= 0)
+                .mapToLong(entry -> entry.countedBytes.get())
                 .sum();
     }
 
@@ -363,17 +361,12 @@ public final class ShardCache {
         return entry != null && filter.test(entry);
     }
 
-    private boolean isIdle(Entry entry) {
-        return isUnusedFor(entry, IDLE_TIMEOUT);
+    private synchronized boolean isInUse(Entry entry) {
+        return entry.wasRequested && !isUnusedFor(entry, IDLE_TIMEOUT);
     }
 
     private synchronized boolean isUnusedFor(Entry entry, Duration duration) {
-        return node.tasks().hasElapsed(entry.lastUseNanoTime, duration);
-    }
-
-    private boolean fitsShare(long addedBytes, double share, double heapFraction) {
-        return residentBytes.get() + addedBytes
-                <= Math.min((long) (budgetBytes * share), node.memory().getShardCacheCapacity(heapFraction));
+        return entry.leaseCount == 0 && node.tasks().hasElapsed(entry.lastUseNanoTime, duration);
     }
 
     /** A file whose build this worker's catalog lacks counts with its own size until it is loaded. */
@@ -402,6 +395,7 @@ public final class ShardCache {
             this.entry = entry;
             synchronized (ShardCache.this) {
                 entry.leaseCount++;
+                entry.wasRequested = true;
             }
         }
 
@@ -418,7 +412,7 @@ public final class ShardCache {
                         Scheduler.WorkClass.EXPENSIVE_QUERY,
                         source -> entry.shard.loadColumn(columnName, source));
                 addResidentBytes(recountEntry(entry));
-                returnBorrowedMemory();
+                enforceLimits();
             }
             return column;
         }
@@ -447,10 +441,12 @@ public final class ShardCache {
         /** Whether the entry is outside the cache, and holds a permit until its last lease ends. */
         private boolean isTransient;
 
+        private boolean wasRequested;
         private int leaseCount;
         private long lastUseNanoTime;
 
-        Entry(String name, ShardIndex shard) {
+        Entry(String name, ShardIndex shard, long loadNanoTime) {
+            this.lastUseNanoTime = loadNanoTime;
             this.name = name;
             this.shard = shard;
             this.countedBytes = new AtomicLong(shard.getMemoryBytes());

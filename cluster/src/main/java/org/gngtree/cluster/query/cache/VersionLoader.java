@@ -170,7 +170,7 @@ public final class VersionLoader {
         boolean isPreferred = store.hasBlob(shard) && roles.getReplicaRank(shard) == 0;
         if (isPreferred) {
             roles.markBuiltShard(shard.name());
-            shards.preloadShardForCommit(shard.name());
+            shards.preloadShard(shard.name());
         }
         return isPreferred;
     }
