@@ -41,6 +41,10 @@ class ValueBroadcastTest implements ClusterListener {
     private final Map<String, Long> receivedBytes = new TreeMap<>();
     private long pushedPieceCount;
     private long fetchedBytes;
+    private long lastPushNanoTime;
+
+    /** From the leader's last push until its first call of the pass, or -1. */
+    private long passDelayNanos = -1;
 
     @BeforeEach
     void addListener() {
@@ -49,6 +53,14 @@ class ValueBroadcastTest implements ClusterListener {
 
     @Override
     public void observeMessage(SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+        if (source.getName().equals("coordinator-0") && !reply) {
+            long nanoTime = scripted.cluster.getLoop().getNowNanos();
+            if (method.equals(PUSH_METHOD)) {
+                lastPushNanoTime = nanoTime;
+            } else if (method.startsWith("build.run.") && passDelayNanos < 0) {
+                passDelayNanos = nanoTime - lastPushNanoTime;
+            }
+        }
         if (method.equals(PUSH_METHOD) && !reply) {
             pushedPieceCount++;
             sentBytes.merge(source.getName(), (long) size, Long::sum);
@@ -89,6 +101,17 @@ class ValueBroadcastTest implements ClusterListener {
             runBuild();
 
             assertThat(fetchedBytes - 2 * undisturbedBytes).isLessThan(pushedBytes / 3);
+        });
+    }
+
+    @Test
+    void leaderStartsThePassWithoutWaitingForAStalledReceiver() {
+        scripted.runScenario(() -> {
+            runBuild();
+            scripted.cluster.getNetwork().delayCalls("worker-3"::equals, PUSH_METHOD, Duration.ofMinutes(5));
+            passDelayNanos = -1;
+            runBuild();
+            assertThat(passDelayNanos).isBetween(0L, Duration.ofMillis(100).toNanos());
         });
     }
 

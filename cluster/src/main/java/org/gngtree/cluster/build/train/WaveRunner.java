@@ -32,9 +32,11 @@ final class WaveRunner {
     private static final int PREFERRED_MAX_TRAINER_COUNT = 256;
 
     private final NodeContext node;
+    private final BuildRecorder recorder;
 
     WaveRunner(NodeContext node, Workspaces workspaces, BuildRecorder recorder) {
         this.node = node;
+        this.recorder = recorder;
         workspaces.registerHandler(
                 TRAIN,
                 (workspace, range) -> recorder.recordSpan(
@@ -104,7 +106,8 @@ final class WaveRunner {
                                     node, workspace, range, piece -> sink.accept(piece.rows())))));
         }
         return TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, sampleBytes, () -> {
-            List<RowBlock> samples = pullSamples(workspace, range, tasks);
+            List<RowBlock> samples =
+                    recorder.recordSpan(range.getOwnerId(), "Pull sample", () -> pullSamples(workspace, range, tasks));
             return node.tasks()
                     .mapParallel(
                             IntStream.range(0, tasks.size()).boxed().toList(),

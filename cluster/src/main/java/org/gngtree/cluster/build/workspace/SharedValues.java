@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
@@ -108,7 +109,8 @@ public final class SharedValues {
 
     /** One stalled worker makes most others miss some piece of a large value, so the sender supplies only the gaps. */
     private byte[] fetchValue(BuildJob job, String name) {
-        NavigableMap<Integer, ValueBroadcast.Piece> pushed = broadcast.takePieces(name);
+        NavigableMap<Integer, ValueBroadcast.Piece> pushed =
+                job.repair() || name.startsWith(MOVES_PREFIX) ? new TreeMap<>() : broadcast.takePieces(name);
         ByteArrayOutputStream value = new ByteArrayOutputStream();
         for (int size = Integer.MAX_VALUE; value.size() < size; ) {
             ValueBroadcast.Piece pushedPiece = pushed.get(value.size());

@@ -12,20 +12,20 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pushes a large shared value to many workers before they need it. Each piece travels along its own tree, so the leader and every worker
- * send about one copy, where an inner node of a {@link ReduceTree} sends one per child. It only saves time: a worker
- * fetches the pieces that it has missed from the sender of its request. Thread-safe.
+ * Pushes a shared value to the workers of a large cluster. Each piece travels along its own tree, so the leader and every worker send
+ * about one copy, where an inner node of a {@link ReduceTree} sends one per child. No sender waits for its receivers, so a slow worker
+ * delays only the pieces that it forwards. It only saves time: a worker fetches the pieces that it has missed from the sender of its
+ * request. See journal/serial-training.md. Thread-safe.
  */
 final class ValueBroadcast {
-    /** A paused worker delays the build by at most this. */
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
-    /** A worker that needs an incomplete value waits until no piece of it has arrived for this long. */
+    /** A worker that needs an incomplete value waits until no piece has arrived for this long. */
     private static final Duration MAX_PIECE_INTERVAL = Duration.ofMillis(500);
 
     static final RpcMethod<Piece, Boolean> PUSH_PIECE = RpcMethod.define(
@@ -36,57 +36,64 @@ final class ValueBroadcast {
 
     private final NodeContext node;
     private final Map<String, Arrival> arrivals = new HashMap<>();
+    private final AtomicLong receivedPieceCount = new AtomicLong();
+
+    /** The value of {@link #receivedPieceCount} during the last wait that timed out. No further wait starts until it changes. */
+    private volatile long timedOutPieceCount = -1;
 
     ValueBroadcast(NodeContext node) {
         this.node = node;
     }
 
-    /** Sends {@code valuesByName} to the available workers, unless a value or the cluster is so small that fetching it is as fast. */
+    /** Starts to send {@code valuesByName} to the available workers, unless the cluster is so small that fetching them is as fast. */
     void pushValues(BuildJob job, Map<String, byte[]> valuesByName) {
-        List<String> workers = node.peers().listAvailableWorkers();
-        int pieceSize = Math.ceilDiv(node.settings().transferBytes(), PIECES_PER_TRANSFER);
-        if (!node.settings().isLargeCluster(workers.size())) {
+        if (!isEnabled()) {
             return;
         }
-        List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+        List<String> targets = new ArrayList<>(node.peers().listAvailableWorkers());
+        int pieceSize = Math.ceilDiv(node.settings().transferBytes(), PIECES_PER_TRANSFER);
+        Random random = new Random(node.scheduler().getRandomLong());
         valuesByName.forEach((name, value) -> {
-            for (int offset = 0; offset < value.length && value.length >= pieceSize / 4; offset += pieceSize) {
-                List<String> targets = new ArrayList<>(workers);
-                Collections.shuffle(targets, new Random(calls.size()));
+            for (int offset = 0; offset < value.length; offset += pieceSize) {
+                Collections.shuffle(targets, random);
                 byte[] bytes = Arrays.copyOfRange(value, offset, Math.min(value.length, offset + pieceSize));
-                calls.add(startPush(new Piece(job, name, offset, value.length, bytes, List.of()), targets));
+                startPush(new Piece(job, name, offset, value.length, bytes, List.of()), List.copyOf(targets));
             }
         });
-        awaitCalls(calls);
     }
 
     /** Returns the received pieces of a value by their offset, once all have arrived or no more seem to come. Later ones are only forwarded. */
     NavigableMap<Integer, Piece> takePieces(String name) {
         Arrival arrival = getArrival(name);
-        for (int byteCount = 0; arrival.byteCount > byteCount; ) {
-            byteCount = arrival.byteCount;
-            node.tasks().awaitDone(arrival.completion, MAX_PIECE_INTERVAL);
+        while (isEnabled() && !arrival.completion.isDone() && receivedPieceCount.get() > timedOutPieceCount) {
+            long pieceCount = receivedPieceCount.get();
+            if (!node.tasks().awaitDone(arrival.completion, MAX_PIECE_INTERVAL)) {
+                timedOutPieceCount = pieceCount;
+            }
         }
         return arrival.takePieces();
     }
 
-    /** Stores {@code piece}, and returns once its further targets have it. */
+    /** Stores {@code piece}, and starts to send it to its further targets. */
     boolean receivePiece(Piece piece) {
-        List<CompletableFuture<Boolean>> calls =
-                ReduceTree.splitEvenly(piece.targets, Math.min(FAN_OUT, piece.targets.size())).stream()
-                        .map(targets -> startPush(piece, targets))
-                        .toList();
+        ReduceTree.splitEvenly(piece.targets, Math.min(FAN_OUT, piece.targets.size()))
+                .forEach(targets -> startPush(piece, targets));
+        receivedPieceCount.incrementAndGet();
         getArrival(piece.name).addPiece(piece);
-        return awaitCalls(calls);
+        return true;
     }
 
-    private CompletableFuture<Boolean> startPush(Piece piece, List<String> targets) {
+    private boolean isEnabled() {
+        return node.settings()
+                .isLargeCluster(node.peers().listAvailableWorkers().size());
+    }
+
+    private void startPush(Piece piece, List<String> targets) {
         Piece forwarded = piece.withTargets(targets.subList(1, targets.size()));
-        return node.tasks().forkTask(() -> node.peers().callNode(targets.getFirst(), PUSH_PIECE, forwarded));
-    }
-
-    private boolean awaitCalls(List<CompletableFuture<Boolean>> calls) {
-        return node.tasks().awaitDone(CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)), TIMEOUT);
+        node.scheduler()
+                .startThread(() -> Tasks.tryAction(
+                        "Pushing " + piece.name,
+                        () -> node.peers().callNode(targets.getFirst(), PUSH_PIECE, forwarded)));
     }
 
     private synchronized Arrival getArrival(String name) {
@@ -100,13 +107,12 @@ final class ValueBroadcast {
         /** Null once they have been taken. */
         private @Nullable NavigableMap<Integer, Piece> piecesByOffset = new TreeMap<>();
 
-        private volatile int byteCount;
+        private int byteCount;
 
         synchronized void addPiece(Piece piece) {
             if (piecesByOffset != null && piecesByOffset.put(piece.offset, piece.withTargets(List.of())) == null) {
-                int newByteCount = byteCount + piece.bytes.length;
-                byteCount = newByteCount;
-                if (newByteCount >= piece.valueSize) {
+                byteCount += piece.bytes.length;
+                if (byteCount >= piece.valueSize) {
                     completion.complete(true);
                 }
             }
