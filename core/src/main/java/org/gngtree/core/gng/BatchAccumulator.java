@@ -50,24 +50,27 @@ final class BatchAccumulator {
         }
     }
 
-    /** Returns the neurons after this round, and leaves the frozen ones unchanged. */
+    /** Ends the round. Returns the neurons after it, and leaves the frozen ones unchanged. */
     NeuronGraph updateGraph() {
         for (int neuron = 0; cuts != null && neuron < neurons.length; neuron++) {
+            neurons[neuron].residuals.mergeSums(cuts.getUpperHalf(neuron));
             neurons[neuron].halfOffset = cuts.computeHalfOffset(neuron, neurons[neuron].residuals);
         }
         return GngUpdate.apply(round, graph, Arrays.asList(neurons));
     }
 
-    /** Adds the rows that {@code matches} has just matched to their winners' residual sums. */
+    /** Adds the rows that {@code matches} has just matched to their winners' residual sums, or to those of an upper half. */
     private void addResiduals(NearestCentreFinder matches, RowBlock rows, int[] rowIndexes, int start, int slotCount) {
         for (int slot = 0; slot < slotCount; slot++) {
             int winner = matches.getNearestCentre(slot);
             int offset = rowIndexes[start + slot] * rows.getDimension();
-            neurons[winner].residuals.addRow(rows.getValues(), offset, graph.getCentre(winner), scale);
+            ResidualSums sums = neurons[winner].residuals;
+            sums = cuts == null ? sums : cuts.selectHalf(winner, rows.getValues(), offset, sums);
+            sums.addRow(rows.getValues(), offset, graph.getCentre(winner), scale);
         }
     }
 
-    /** Adds the same rows to their winners' errors, cuts or insertion candidates, utilities and edges. */
+    /** Adds the same rows to their winners' errors, insertion candidates, utilities and edges. */
     private void addErrors(NearestCentreFinder matches, RowBlock rows, int[] rowIndexes, int start, int slotCount) {
         double errorScale = (double) scale * scale;
         for (int slot = 0; slot < slotCount; slot++) {
@@ -75,9 +78,7 @@ final class BatchAccumulator {
             double distance = matches.getNearestDistance(slot);
             NeuronStatistics neuron = neurons[matches.getNearestCentre(slot)];
             neuron.error += quantizeError(distance * errorScale);
-            if (cuts != null) {
-                cuts.addRow(matches.getNearestCentre(slot), rows.getValues(), row * rows.getDimension());
-            } else {
+            if (cuts == null) {
                 // Dividing by a uniform variate picks a row with probability about proportional to its distance.
                 double priority = distance / toUniform(Hashes.combine(round.key(), rows.getId(row)));
                 neuron.offerCandidate(priority, rows.getId(row), rows.getValues(), row * rows.getDimension());

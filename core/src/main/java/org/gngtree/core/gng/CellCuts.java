@@ -17,12 +17,10 @@ final class CellCuts {
     private final float scale;
     private final int[][] normals;
     private final ResidualSums[] upperHalves;
-    private final int[] residual;
 
     CellCuts(long key, NeuronGraph graph) {
         this.graph = graph;
         this.scale = graph.computeScale();
-        this.residual = new int[graph.getDimension()];
         this.normals = new int[graph.getNeuronCount()][graph.getDimension()];
         this.upperHalves = new ResidualSums[graph.getNeuronCount()];
         for (int neuron = 0; neuron < normals.length; neuron++) {
@@ -33,18 +31,15 @@ final class CellCuts {
         }
     }
 
-    /** Adds the row at {@code values[offset]}, whose nearest neuron is {@code winner}. */
-    void addRow(int winner, float[] values, int offset) {
-        Arrays.fill(residual, 0);
-        Kernels.addResiduals(values, offset, graph.getCentre(winner), scale, residual);
-        int[] normal = normals[winner];
-        int projection = 0;
-        for (int axis = 0; axis < residual.length; axis++) {
-            projection += residual[axis] * normal[axis];
-        }
-        if (projection > 0) {
-            upperHalves[winner].addRow(values, offset, graph.getCentre(winner), scale);
-        }
+    /** Returns the sums of the half of the cell of {@code winner} that has the row at {@code values[offset]}. */
+    ResidualSums selectHalf(int winner, float[] values, int offset, ResidualSums lowerHalf) {
+        return Kernels.projectResidual(values, offset, graph.getCentre(winner), scale, normals[winner]) > 0
+                ? upperHalves[winner]
+                : lowerHalf;
+    }
+
+    ResidualSums getUpperHalf(int neuron) {
+        return upperHalves[neuron];
     }
 
     /** Returns half the difference between the means of the two halves of {@code cell}, or null if one has no rows. */
@@ -54,7 +49,7 @@ final class CellCuts {
         if (lowerCount == 0 || upper.getRowCount() == 0) {
             return null;
         }
-        double[] offset = new double[residual.length];
+        double[] offset = new double[graph.getDimension()];
         for (int axis = 0; axis < offset.length; axis++) {
             double upperMean = (double) upper.getSum(axis) / upper.getRowCount();
             double lowerMean = (double) (cell.getSum(axis) - upper.getSum(axis)) / lowerCount;

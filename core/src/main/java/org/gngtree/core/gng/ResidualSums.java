@@ -28,6 +28,15 @@ final class ResidualSums {
         }
     }
 
+    /** Adds the rows of {@code other}. No further row may be added afterwards. */
+    void mergeSums(ResidualSums other) {
+        long[] sums = new long[recentSums.length];
+        Arrays.setAll(sums, axis -> getSum(axis) + other.getSum(axis));
+        flushedSums = sums;
+        Arrays.fill(recentSums, 0);
+        rowCount += other.rowCount;
+    }
+
     int getRowCount() {
         return rowCount;
     }

@@ -32,6 +32,9 @@ interface KernelSet {
     /** See {@link Kernels#addResiduals}. */
     void addResiduals(float[] values, int rowOffset, float[] centre, float scale, int[] sums);
 
+    /** See {@link Kernels#projectResidual}. */
+    int projectResidual(float[] values, int rowOffset, float[] centre, float scale, int[] normal);
+
     /** See {@link Kernels#extendBounds}. */
     void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper);
 

@@ -31,6 +31,7 @@ final class KernelWarmUp {
             finders[iteration % finders.length].matchRows(
                     values, rowIndexes, 0, 1 + iteration % rowIndexes.length, iteration % 3 == 0);
             Kernels.addResiduals(values, 0, lower, 1, sums);
+            sums[1] ^= Kernels.projectResidual(values, 0, lower, 1, sums);
             Kernels.extendBounds(values, 0, 1 + iteration % rowIndexes.length, lower, upper);
 
             sums[0] ^= (int) Hashes.hashRow(values, 0, DIMENSION);

@@ -57,6 +57,11 @@ public final class Kernels {
         SELECTED.addResiduals(values, rowOffset, centre, scale, sums);
     }
 
+    /** Returns the dot product of {@code normal} and the residual that {@link #addResiduals} would add. */
+    public static int projectResidual(float[] values, int rowOffset, float[] centre, float scale, int[] normal) {
+        return SELECTED.projectResidual(values, rowOffset, centre, scale, normal);
+    }
+
     /** Extends {@code lower} and {@code upper} to contain the given rows of the row-major {@code values}. */
     public static void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper) {
         SELECTED.extendBounds(values, firstRow, rowCount, lower, upper);

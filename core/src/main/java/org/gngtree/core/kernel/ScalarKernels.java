@@ -85,6 +85,20 @@ final class ScalarKernels implements KernelSet {
         }
     }
 
+    @Override
+    public int projectResidual(float[] values, int rowOffset, float[] centre, float scale, int[] normal) {
+        return projectAxesFrom(0, values, rowOffset, centre, scale, normal);
+    }
+
+    static int projectAxesFrom(
+            int firstAxis, float[] values, int rowOffset, float[] centre, float scale, int[] normal) {
+        int projection = 0;
+        for (int axis = firstAxis; axis < centre.length; axis++) {
+            projection += quantize(values[rowOffset + axis] - centre[axis], scale) * normal[axis];
+        }
+        return projection;
+    }
+
     /** Clamps the biased bits as integers, which also orders negative and infinite sums correctly. */
     static int quantize(float residual, float scale) {
         int bits = Float.floatToRawIntBits(Math.fma(residual, scale, ROUNDING_BIAS));

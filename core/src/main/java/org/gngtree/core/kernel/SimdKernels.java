@@ -190,6 +190,28 @@ final class SimdKernels implements KernelSet {
         }
     }
 
+    /** Repeats the quantization of {@link #addResiduals}, because a method that returns a vector allocates it unless it is inlined. */
+    @Override
+    public int projectResidual(float[] values, int rowOffset, float[] centre, float scale, int[] normal) {
+        int vectorEnd = FLOATS.loopBound(centre.length);
+        IntVector sums = IntVector.zero(INTS);
+        for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {
+            sums = FloatVector.fromArray(FLOATS, values, rowOffset + axis)
+                    .sub(FloatVector.fromArray(FLOATS, centre, axis))
+                    .fma(scale, ROUNDING_BIAS)
+                    .reinterpretAsInts()
+                    .max(ROUNDING_BIAS_BITS - Kernels.MAX_RESIDUAL)
+                    .min(ROUNDING_BIAS_BITS + Kernels.MAX_RESIDUAL)
+                    .sub(ROUNDING_BIAS_BITS)
+                    .mul(IntVector.fromArray(INTS, normal, axis))
+                    .add(sums);
+        }
+        int projection = sums.reduceLanes(VectorOperators.ADD);
+        return vectorEnd == centre.length
+                ? projection
+                : projection + ScalarKernels.projectAxesFrom(vectorEnd, values, rowOffset, centre, scale, normal);
+    }
+
     @Override
     public void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper) {
         int dimension = lower.length;
