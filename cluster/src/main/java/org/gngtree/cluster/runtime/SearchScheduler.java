@@ -40,6 +40,7 @@ public final class SearchScheduler {
     private final RunQueue expensiveQueue;
     private final RunQueue batchQueue;
     private final RunQueue measurementQueue;
+    private final RunQueue standbyQueue;
     private final AtomicLong jobCount = new AtomicLong();
 
     public SearchScheduler(Scheduler scheduler) {
@@ -49,6 +50,7 @@ public final class SearchScheduler {
                 Scheduler.WorkClass.EXPENSIVE_QUERY, scheduler.getCoreCount() + EXTRA_EXPENSIVE_THREAD_COUNT);
         batchQueue = new RunQueue(Scheduler.WorkClass.BATCH_QUERY, expensiveQueue.threadCount);
         measurementQueue = new RunQueue(Scheduler.WorkClass.BATCH_QUERY, expensiveQueue.threadCount);
+        standbyQueue = new RunQueue(Scheduler.WorkClass.BATCH_QUERY, expensiveQueue.threadCount);
     }
 
     /**
@@ -81,10 +83,22 @@ public final class SearchScheduler {
 
     /** Like {@link #admitJob}, for a large measurement of input rows. Its steps wait for the disk, so they take no thread of a search. */
     public Job admitMeasurementJob(Duration maxBacklog) {
-        measurementQueue.checkBacklog(maxBacklog);
+        return admitToQueue(measurementQueue, maxBacklog);
+    }
+
+    /**
+     * Like {@link #admitJob}, for a search of shards that another replica serves. However many hedges other workers cause, they take no
+     * thread of this worker's own searches, and add nothing to their backlog.
+     */
+    public Job admitStandbyJob(Duration maxBacklog) {
+        return admitToQueue(standbyQueue, maxBacklog);
+    }
+
+    private Job admitToQueue(RunQueue queue, Duration maxBacklog) {
+        queue.checkBacklog(maxBacklog);
         Job job = admitJob(maxBacklog, /* isLikelyExpensive= */ false);
         job.isAdmittedAsExpensive = true;
-        job.fixedQueue = measurementQueue;
+        job.fixedQueue = queue;
         return job;
     }
 
@@ -165,7 +179,7 @@ public final class SearchScheduler {
         /** Makes each future of {@link #startSteps} fail instead of running another step. */
         public void cancelSteps() {
             cancellation.complete(true);
-            for (RunQueue queue : List.of(cheapQueue, expensiveQueue, batchQueue, measurementQueue)) {
+            for (RunQueue queue : List.of(cheapQueue, expensiveQueue, batchQueue, measurementQueue, standbyQueue)) {
                 queue.removeRuns(this)
                         .forEach(run -> run.completion.completeExceptionally(RequestContext.createDisconnectError()));
             }

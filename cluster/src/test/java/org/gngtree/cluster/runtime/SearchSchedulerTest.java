@@ -50,6 +50,23 @@ class SearchSchedulerTest {
     }
 
     @Test
+    void floodOfStandbySearchesIsRefusedAndDelaysOtherJobsByFewSlices() {
+        for (int index = 0; index < 500; index++) {
+            searches.admitStandbyJob(MAX_BACKLOG).startSteps(createSteps(9));
+        }
+        runSlices(250);
+        assertThatThrownBy(() -> searches.admitStandbyJob(MAX_BACKLOG)).hasMessageContaining("backlog");
+
+        CompletableFuture<Boolean> cheap = startJob(1);
+        CompletableFuture<Boolean> expensive =
+                searches.admitJob(MAX_BACKLOG, true).startSteps(createSteps(30));
+        runSlices(10);
+
+        assertThat(cheap).isCompleted();
+        assertThat(expensive).isCompleted();
+    }
+
+    @Test
     void cheapJobWaitsOnlyForTheRunningSlicesOfExpensiveOnes() {
         startJobs(50, ENDLESS);
         runSlices(100);

@@ -1,5 +1,7 @@
 package org.gngtree.simulation.runtime;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -12,6 +14,7 @@ public final class Machine {
     private final String name;
     private final Hardware hardware;
     private final SimulatedDisk disk;
+    private final Map<Scheduler.WorkClass, Integer> workCounts = new EnumMap<>(Scheduler.WorkClass.class);
     private SimulatedProcess process;
     private boolean poweredOn = true;
     private long wallClockOffsetMillis;
@@ -130,7 +133,13 @@ public final class Machine {
         return isProcessorBusy;
     }
 
+    /** Returns how many units of work of {@code workClass} have started on this machine. */
+    public int getWorkCount(Scheduler.WorkClass workClass) {
+        return workCounts.getOrDefault(workClass, 0);
+    }
+
     long drawWorkNanos(Scheduler.WorkClass workClass) {
+        workCounts.merge(workClass, 1, Integer::sum);
         SimulationRandom random = loop.getRandom();
         return switch (workClass) {
             case QUERY, EXPENSIVE_QUERY, BATCH_QUERY, MANIFEST, MERGE ->

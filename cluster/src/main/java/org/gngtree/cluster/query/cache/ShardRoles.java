@@ -56,6 +56,12 @@ public final class ShardRoles {
         return isPublished(name) && isPreferred(name);
     }
 
+    /** Returns whether another replica answers the queries for shard {@code name}, so that only hedges and failovers reach this worker. */
+    public boolean isStandby(String name) {
+        Blob blob = node.getCatalog().blobs().get(name);
+        return blob != null && blob.replicas().indexOf(node.getName()) > 0 && getReplicaRank(blob) > 0;
+    }
+
     /** Returns how many replicas of shard {@code name} a query of the latest version tries before this worker, or {@link #NO_RANK}. */
     int getReplicaRank(String name) {
         Catalog catalog = node.getCatalog();

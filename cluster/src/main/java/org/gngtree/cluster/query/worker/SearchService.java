@@ -1,6 +1,7 @@
 package org.gngtree.cluster.query.worker;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import org.gngtree.cluster.query.SearchReply;
 import org.gngtree.cluster.query.SearchRequest;
 import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.query.cache.ShardCache;
+import org.gngtree.cluster.query.cache.ShardRoles;
 import org.gngtree.cluster.query.input.InputScan;
 import org.gngtree.cluster.query.input.RowFetcher;
 import org.gngtree.cluster.rows.RowServices;
@@ -49,6 +51,7 @@ public final class SearchService {
     private final BlobStore store;
     private final EditCache edits;
     private final ManifestCache manifests;
+    private final ShardRoles roles;
     private final WorkerSearch.Services services;
 
     private final BatchScanners scanners;
@@ -67,6 +70,7 @@ public final class SearchService {
         this.node = node;
         this.store = store;
         this.edits = edits;
+        roles = new ShardRoles(node);
         services = new WorkerSearch.Services(
                 node, shards, rowServices, deletionMasks, new FilterMasks(node, deletionMasks));
         scanners = new BatchScanners(node.searchScheduler(), node.scheduler().getCoreCount());
@@ -113,13 +117,7 @@ public final class SearchService {
             batchQueue.checkBacklog();
         }
         boolean isLargeBatch = isPartOfLargeBatch && request.shardQueries().size() >= MIN_SHARING_QUERY_COUNT;
-        Duration maxBacklog = ReplyAdmission.getMaxBacklog(purpose);
-        SearchScheduler.Job job = isLargeBatch
-                ? node.searchScheduler().admitBatchJob(maxBacklog)
-                : node.searchScheduler()
-                        .admitJob(
-                                maxBacklog,
-                                !isInteractive || request.shardQueries().size() > 1);
+        SearchScheduler.Job job = admitJob(request, purpose, isLargeBatch);
         int coreCount = node.scheduler().getCoreCount();
         // The large batches divide the threads, because a scan decodes its codes once for all its queries.
         int maxScanCount =
@@ -158,6 +156,23 @@ public final class SearchService {
                         results,
                         deferredRows.listRows(results),
                         node.scheduler().getNanoTime() - startNanoTime));
+    }
+
+    private SearchScheduler.Job admitJob(SearchRequest request, RpcMethod.Purpose purpose, boolean isLargeBatch) {
+        Duration maxBacklog = ReplyAdmission.getMaxBacklog(purpose);
+        if (isLargeBatch) {
+            return node.searchScheduler().admitBatchJob(maxBacklog);
+        }
+        BitSet shards = new BitSet();
+        request.shardQueries().forEach(shardQuery -> shards.or(shardQuery.shards()));
+        if (shards.stream().mapToObj(request.getBuild()::getIndexName).allMatch(roles::isStandby)) {
+            return node.searchScheduler().admitStandbyJob(maxBacklog);
+        }
+        return node.searchScheduler()
+                .admitJob(
+                        maxBacklog,
+                        purpose != RpcMethod.Purpose.QUERY
+                                || request.shardQueries().size() > 1);
     }
 
     private CompletableFuture<List<SearchResult>> startLargeBatch(

@@ -23,6 +23,7 @@ import org.gngtree.cluster.query.cache.ShardCache;
 import org.gngtree.cluster.rows.RowServices;
 import org.gngtree.cluster.rows.ShardRows;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -64,6 +65,9 @@ final class WorkerSearch {
         if (remainingShards.isEmpty()) {
             return CompletableFuture.completedFuture(
                     Arrays.stream(results).map(Objects::requireNonNull).toList());
+        }
+        if (job.isCancelled()) {
+            throw RequestContext.createDisconnectError();
         }
         if (isExpired()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + services.node.getName());
