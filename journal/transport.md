@@ -69,6 +69,20 @@ Background threads run at nice 19. Linux threads inherit that value, and an unpr
 Waking a virtual thread can start a carrier thread, so background work hands its completion to a thread of normal
 priority, and the network threads start eagerly. For the same reason the bulk threads keep normal priority.
 
+## Packets and wake-ups of a small call
+
+On 66 one-core machines under the standard load, the interactive network thread took 2.7% of a worker's core and the tunnel another 3.5%. A bulk byte cost 2.3 ns in its thread, 6.5 in the
+tunnel and 4 in the host. Encryption was a seventh of the bulk thread, and its context switches as much. The JVM's share of a byte is thus small, and the count of packets and wake-ups sets the cost of a call.
+
+Measured with 24 transports in one process, which call each other at random, about once in two seconds per connection. A reply takes 15 ms in the mean. Three runs each gave the same figures within 0.01.
+
+| Change | Counted per call, both sides | Before | After |
+|---|---|--:|--:|
+| All connections tick at the same times. Before, each call on an idle connection woke each side again half a second later | Wake-ups of network threads | 5.56 | 4.35 |
+| An idle connection returns to delayed acknowledgements (`TCP_QUICKACK` off), so a request's acknowledgement rides on its reply. Linux had left that mode after each call in the other direction | TCP segments | 3.55 | 3.13 |
+
+The third segment acknowledges the reply, and no option removes it. Together these should save 0.7% of the core (extrapolated). Bulk connections keep immediate acknowledgements, since their window is one packet at first.
+
 ## Not tried
 
 - Netty's epoll and io_uring transports, and kernel TLS.

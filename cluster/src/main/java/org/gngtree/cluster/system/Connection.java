@@ -4,6 +4,8 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -20,8 +22,10 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import jdk.net.ExtendedSocketOptions;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.cluster.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +47,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final Duration REFUSAL_BACKOFF = Duration.ofSeconds(5);
 
     private static final Duration RETIREMENT_DELAY = Duration.ofMinutes(1);
+
+    /** Netty ignores it where the platform lacks it. */
+    private static final ChannelOption<Boolean> QUICK_ACKNOWLEDGEMENT =
+            NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK);
 
     private final Owner owner;
     private final NetworkThread thread;
@@ -395,12 +403,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return activeRequestCount > 0 || reader.hasPartialFrame();
     }
 
+    /** All connections tick at the same times, so that a call does not wake the thread once more. */
     private void scheduleTick() {
         if (!tickScheduled && closeCause == null && (isWaitingForPeer() || isPeerWaiting())) {
             tickScheduled = true;
-            thread.eventLoop()
-                    .schedule(
-                            this::checkLiveness, livenessTimeout.toNanos() / TIMEOUT_TICK_COUNT, TimeUnit.NANOSECONDS);
+            long intervalNanos = livenessTimeout.toNanos() / TIMEOUT_TICK_COUNT;
+            long delayNanos = intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos);
+            thread.eventLoop().schedule(this::checkLiveness, delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 
@@ -413,11 +422,27 @@ final class Connection extends ChannelInboundHandlerAdapter {
             sendFrame(Frame.HEARTBEAT);
         }
         scheduleTick();
+        if (!tickScheduled) {
+            ticksSinceSend = 0;
+            delayNextAcknowledgement();
+        }
+    }
+
+    /**
+     * Lets the reply to the next request carry its TCP acknowledgement. Linux ends that mode whenever an acknowledgement has no data to
+     * wait for, as after each reply that this side receives. A bulk sender would wait for it. See journal/transport.md.
+     */
+    private void delayNextAcknowledgement() {
+        if (channel != null && channel.isOpen() && owner.getTrafficClass() != Transport.TrafficClass.BULK) {
+            channel.config().setOption(QUICK_ACKNOWLEDGEMENT, false);
+        }
     }
 
     /** The side of the transport that a connection calls, on its event loop. */
     interface Owner {
         PeerAdmission getAdmission();
+
+        Transport.TrafficClass getTrafficClass();
 
         /** Offers an accepted connection for requests to {@code address}. */
         void addConnection(String address, Connection connection);

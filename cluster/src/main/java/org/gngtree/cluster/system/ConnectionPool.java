@@ -102,6 +102,11 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
         return admission;
     }
 
+    @Override
+    public Transport.TrafficClass getTrafficClass() {
+        return trafficClass;
+    }
+
     /** The newer connection wins, because the peer may have restarted without closing the older one. */
     @Override
     public void addConnection(String address, Connection connection) {
