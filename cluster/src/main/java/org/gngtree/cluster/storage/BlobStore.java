@@ -175,9 +175,15 @@ public final class BlobStore {
         return useBlob(name, workClass, () -> image == null ? disk.openUncached(name) : image, reader);
     }
 
-    /** Like {@link #streamBlob}, but uses the page cache for a file that is there. It may thus miss damage on the device. */
+    /** Like {@link #streamBlob}, but uses the page cache for the parts of a file that are there. It may thus miss damage on the device. */
     public <T> T readBulk(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
-        return cachedNames.contains(name) ? readBlob(name, workClass, reader) : streamBlob(name, workClass, reader);
+        return cachedNames.contains(name)
+                ? useBlob(
+                        name,
+                        workClass,
+                        () -> new PartlyCachedSource(disk.openFile(name), () -> disk.openUncached(name)),
+                        reader)
+                : streamBlob(name, workClass, reader);
     }
 
     private <T> T useBlob(

@@ -281,6 +281,11 @@ public final class MonitoredDisk implements Disk {
         }
 
         @Override
+        public boolean isRangeCached(long position, long size) {
+            return source.isRangeCached(position, size);
+        }
+
+        @Override
         public void close() throws IOException {
             source.close();
         }

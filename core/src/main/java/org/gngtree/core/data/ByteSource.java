@@ -49,6 +49,11 @@ public interface ByteSource extends Closeable {
     /** Hints that {@code size} bytes at {@code position} will be read soon, without waiting for the disk. */
     default void prefetchRange(long position, long size) {}
 
+    /** Returns false if some of the {@code size} bytes at {@code position} are known not to be in the page cache. */
+    default boolean isRangeCached(long position, long size) {
+        return true;
+    }
+
     /** Receives the pieces of a range of a file. */
     @FunctionalInterface
     interface PieceVisitor {

@@ -94,6 +94,18 @@ public final class FileByteSource implements ByteSource {
         }
     }
 
+    /** The mapping is confined, because closing a shared one interrupts every thread. */
+    @Override
+    public boolean isRangeCached(long position, long size) {
+        try (Arena arena = Arena.ofConfined()) {
+            return channel.map(FileChannel.MapMode.READ_ONLY, position, size, arena)
+                    .isLoaded();
+        } catch (IOException | UnsupportedOperationException exception) {
+            // The read that follows reports a real error.
+            return true;
+        }
+    }
+
     @Override
     public void close() throws IOException {
         reopenLock.lock();
