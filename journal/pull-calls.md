@@ -9,6 +9,7 @@ of data. The [small replies](build-barriers.md#small-replies) covered only those
 | A page counts the rows of a row file by their bits, and selects only those that it sends. Before, each page of 2 MB selected all rows of all slices | A moved shard of 60 pages selects its rows once instead of about 30 times (calculated) |
 | At most six of the eight bulk replies in production read row files, at the priority of the build. Copies, patches and blob pieces no longer wait behind them | Not timed |
 | The parent's codebooks are fetched during the pull, not before it | One serial call per shard (calculated) |
+| When a pull ends, the builder fetches the larger replies of its next shard in the background, page by page, within the same 1/32 of the heap. A large shard has the task memory to itself, so its pull overlapped no building | See below |
 
 No message changed. A source of 0.5.0 omits a first reply above 16 KiB, and the builder then makes an ordinary call.
 

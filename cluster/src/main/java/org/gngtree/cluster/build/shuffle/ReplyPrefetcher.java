@@ -1,9 +1,11 @@
 package org.gngtree.cluster.build.shuffle;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,19 +13,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Tasks;
 
 /**
- * Lets the first call of a pull to a source also fetch the small replies for this builder's other announced shards. In a rebuild, most sources
- * have only a few rows of each shard. For a pull, a stored reply equals a reply that the network has delayed. See journal/pull-calls.md. Thread-safe.
+ * Fetches the replies for this builder's announced shards before their pulls. In a rebuild, most sources have only a few rows of each shard, and
+ * send those of several shards with one call. The larger replies of the next shard follow while this one is built. For a pull, a stored reply equals
+ * a reply that the network has delayed. See journal/pull-calls.md. Thread-safe.
  */
 final class ReplyPrefetcher implements Workspace.StageState {
-    private static final byte[] NO_REPLY = new byte[0];
     private static final int ENTRY_OVERHEAD_BYTES = 128;
+    private static final int BACKGROUND_CALL_COUNT = 4;
 
     private final NodeContext node;
     private final MemoryBudget.Reservation reservation;
@@ -63,49 +68,117 @@ final class ReplyPrefetcher implements Workspace.StageState {
     }
 
     /**
-     * Returns the whole reply of {@code worker} to {@code request}, which has no cursor, or empty if that needs a call of its own. May call
-     * the worker, and then throws the error of that call.
+     * Returns the first pages of the reply of {@code worker} to {@code request}, which has no cursor. It returns none if they need calls
+     * of their own. May call the worker, and then throws the error of that call.
      */
-    Optional<ByteBuffer> fetchWholeReply(String worker, SubtreeRequest request) {
+    List<ByteBuffer> fetchFirstPages(String worker, SubtreeRequest request) {
         Source source =
                 new Source(worker, request.job().sourceGeneration(), request.levelCount(), request.partitions());
-        Optional<byte[]> covering =
-                node.peers().isAvoided(worker) ? findCoveringMessage(source, request.treeNodeIds()) : Optional.empty();
-        return covering.or(() -> fetchMessage(source, request)).map(Codec.BULK.decoder());
+        Optional<List<byte[]>> covering =
+                node.peers().isAvoided(worker) ? findCoveringPages(source, request.treeNodeIds()) : Optional.empty();
+        return covering.orElseGet(() -> fetchPages(source, request)).stream()
+                .map(Codec.BULK.decoder())
+                .toList();
     }
 
-    private Optional<byte[]> fetchMessage(Source source, SubtreeRequest request) {
+    /** Starts to fetch the omitted replies of the next shard for which neither that nor the pull has started. */
+    synchronized void prefetchNextShard(BuildJob job) {
+        shards.values().stream()
+                .filter(shard -> !shard.isPulled && !shard.isPrefetched)
+                .findFirst()
+                .ifPresent(shard -> {
+                    shard.isPrefetched = true;
+                    List<Source> sources = shard.omittingSources.stream()
+                            .filter(source -> source.generation == job.sourceGeneration())
+                            .toList();
+                    node.scheduler()
+                            .startThread(() -> node.tasks()
+                                    .mapParallel(
+                                            sources,
+                                            BACKGROUND_CALL_COUNT,
+                                            source -> Tasks.tryAction(
+                                                    "Prefetching rows", () -> prefetchPages(job, source, shard))));
+                });
+    }
+
+    private List<byte[]> fetchPages(Source source, SubtreeRequest request) {
         while (true) {
-            CompletableFuture<byte[]> stored;
-            List<Shard> claimed;
+            CompletableFuture<List<byte[]>> stored = null;
+            List<Shard> claimed = List.of();
             synchronized (this) {
                 Shard shard = findShard(request.treeNodeIds()).orElse(null);
-                stored = shard == null ? null : shard.messages.get(source);
-                claimed = shard == null || stored != null ? List.of() : claimShards(source, shard);
+                if (shard != null) {
+                    shard.isPulled = true;
+                    stored = shard.pages.get(source);
+                    claimed = stored == null ? claimOtherShards(source, shard) : claimed;
+                }
             }
             if (stored == null) {
-                return claimed.isEmpty() ? Optional.empty() : callSource(source, request, claimed);
+                return callForShards(source, request, claimed).stream().toList();
             }
-            if (stored.join().length > 0) {
-                return Optional.of(stored.join());
+            if (!stored.join().isEmpty()) {
+                return stored.join();
             }
         }
     }
 
-    /** Returns the other shards for which the pull of {@code pulled} must ask {@code source}. */
-    private List<Shard> claimShards(Source source, Shard pulled) {
-        pulled.excludedSources.add(source);
-        if (reservedBytes >= node.memory().getFractionBytes(MemoryPool.PREFETCHED_REPLY_FRACTION)) {
-            return List.of();
+    /** Ends after the current page once the pull starts, which can then hedge the source or report it. */
+    private void prefetchPages(BuildJob job, Source source, Shard shard) {
+        List<Shard> claimed;
+        synchronized (this) {
+            if (!canPrefetch(shard) || !shard.lacksReply(source) || node.peers().isSuspected(source.worker)) {
+                return;
+            }
+            shard.pages.put(source, new CompletableFuture<>());
+            claimed = claimOtherShards(source, shard);
         }
+        List<byte[]> pages = new ArrayList<>();
+        try {
+            SubtreeRequest request =
+                    new SubtreeRequest(job, source.levelCount, source.partitions, shard.treeNodeIds, null);
+            Optional<byte[]> wholeReply = callForShards(source, request, claimed);
+            while (wholeReply.isPresent() || (!request.partitions().isEmpty() && canPrefetch(shard))) {
+                byte[] page = wholeReply.isPresent()
+                        ? wholeReply.get()
+                        : node.peers()
+                                .callNode(source.worker, SubtreeRequest.METHOD, request)
+                                .array();
+                SubtreeReply reply = SubtreeReply.readFrom(Codec.BULK.decoder().apply(page));
+                if (reply.equals(SubtreeReply.SORTING) || !tryReserve(shard, page)) {
+                    return;
+                }
+                pages.add(page);
+                request = request.continueAfter(reply);
+                wholeReply = Optional.empty();
+            }
+        } finally {
+            storePages(source, shard, pages);
+        }
+    }
+
+    private synchronized boolean canPrefetch(Shard shard) {
+        return !shard.isPulled && shards.containsKey(shard.treeNodeIds[0]) && hasRoom();
+    }
+
+    private boolean hasRoom() {
+        return reservedBytes < node.memory().getFractionBytes(MemoryPool.PREFETCHED_REPLY_FRACTION);
+    }
+
+    /** Returns the shards whose small replies the call for {@code first} must request from {@code source}. */
+    private List<Shard> claimOtherShards(Source source, Shard first) {
+        first.excludedSources.add(source);
         List<Shard> claimed = shards.values().stream()
-                .filter(shard -> !shard.excludedSources.contains(source) && !shard.messages.containsKey(source))
+                .filter(shard -> hasRoom() && shard.lacksReply(source))
                 .toList();
-        claimed.forEach(shard -> shard.messages.put(source, new CompletableFuture<>()));
+        claimed.forEach(shard -> shard.pages.put(source, new CompletableFuture<>()));
         return claimed;
     }
 
-    private Optional<byte[]> callSource(Source source, SubtreeRequest request, List<Shard> claimed) {
+    /** Stores the small replies of {@code claimed}, and returns the whole reply to {@code request} if there are such shards and it is one page. */
+    private Optional<byte[]> callForShards(Source source, SubtreeRequest request, List<Shard> claimed) {
+        if (claimed.isEmpty()) {
+            return Optional.empty();
+        }
         List<int[]> nodeIds = Stream.concat(
                         Stream.of(request.treeNodeIds()), claimed.stream().map(shard -> shard.treeNodeIds))
                 .toList();
@@ -118,38 +191,40 @@ final class ReplyPrefetcher implements Workspace.StageState {
                             new SmallReplyRequest(request.job(), request.levelCount(), request.partitions(), nodeIds));
         } finally {
             for (int index = 0; index < claimed.size(); index++) {
-                storeMessage(source, claimed.get(index), messages.length == 0 ? NO_REPLY : messages[index + 1]);
+                storeSmallReply(source, claimed.get(index), messages.length == 0 ? new byte[0] : messages[index + 1]);
             }
         }
         return Arrays.stream(messages).findFirst().filter(message -> message.length > 0);
     }
 
-    /** Without a {@code message}, a later call asks again. */
-    private synchronized void storeMessage(Source source, Shard shard, byte[] message) {
-        CompletableFuture<byte[]> stored = Objects.requireNonNull(shard.messages.get(source));
-        long byteCount = ENTRY_OVERHEAD_BYTES + (long) message.length;
-        if (message.length > 0
-                && shards.containsKey(shard.treeNodeIds[0])
-                && reservation.tryResize(reservedBytes + byteCount)) {
+    private synchronized void storeSmallReply(Source source, Shard shard, byte[] message) {
+        (message.length == 0 ? shard.omittingSources : shard.excludedSources).add(source);
+        storePages(source, shard, message.length > 0 && tryReserve(shard, message) ? List.of(message) : List.of());
+    }
+
+    private synchronized boolean tryReserve(Shard shard, byte[] page) {
+        long byteCount = ENTRY_OVERHEAD_BYTES + (long) page.length;
+        boolean isReserved =
+                shards.containsKey(shard.treeNodeIds[0]) && reservation.tryResize(reservedBytes + byteCount);
+        if (isReserved) {
             reservedBytes += byteCount;
             shard.reservedBytes += byteCount;
-            stored.complete(message);
-        } else {
-            shard.messages.remove(source);
-            if (message.length > 0) {
-                shard.excludedSources.add(source);
-            }
-            stored.complete(NO_REPLY);
         }
+        return isReserved;
+    }
+
+    private synchronized void storePages(Source source, Shard shard, List<byte[]> pages) {
+        Objects.requireNonNull(pages.isEmpty() ? shard.pages.remove(source) : shard.pages.get(source))
+                .complete(pages);
     }
 
     /**
-     * Returns a stored reply for at least the partitions of {@code source}. Those of an avoided worker's chunks are requested from other
+     * Returns stored pages for at least the partitions of {@code source}. Those of an avoided worker's chunks are requested from other
      * replicas, and the pull drops the rows that arrive twice.
      */
-    private synchronized Optional<byte[]> findCoveringMessage(Source source, int[] treeNodeIds) {
+    private synchronized Optional<List<byte[]>> findCoveringPages(Source source, int[] treeNodeIds) {
         return findShard(treeNodeIds).stream()
-                .flatMap(shard -> shard.messages.entrySet().stream())
+                .flatMap(shard -> shard.pages.entrySet().stream())
                 .filter(entry ->
                         entry.getKey().covers(source) && entry.getValue().isDone())
                 .map(entry -> entry.getValue().join())
@@ -180,16 +255,25 @@ final class ReplyPrefetcher implements Workspace.StageState {
     private static final class Shard {
         private final int[] treeNodeIds;
 
-        /** The replies that are stored or being fetched. */
-        private final Map<Source, CompletableFuture<byte[]>> messages = new LinkedHashMap<>();
+        /** The first pages of the replies that are stored or being fetched. */
+        private final Map<Source, CompletableFuture<List<byte[]>>> pages = new LinkedHashMap<>();
 
-        /** The sources that no other pull asks for this shard: its own pull has called them, or their reply found no memory. */
+        /** The sources that have omitted this shard from their small replies. */
+        private final Set<Source> omittingSources = new LinkedHashSet<>();
+
+        /** The sources that no call for another shard asks again, even if their reply found no memory. */
         private final Set<Source> excludedSources = new HashSet<>();
 
         private long reservedBytes;
+        private boolean isPulled;
+        private boolean isPrefetched;
 
         Shard(int[] treeNodeIds) {
             this.treeNodeIds = treeNodeIds;
+        }
+
+        boolean lacksReply(Source source) {
+            return !excludedSources.contains(source) && !pages.containsKey(source);
         }
     }
 }

@@ -76,6 +76,7 @@ public final class Shuffle {
         } finally {
             ReplyPrefetcher.getInstance(node, workspace).removeShard(treeNodeIds);
         }
+        ReplyPrefetcher.getInstance(node, workspace).prefetchNextShard(job.forwardFrom(node.getName()));
     }
 
     /** Lets the following pulls share their calls. Each of {@code shards} has the tree node ids of a later {@link #pullSubtrees} on this worker. */

@@ -2,8 +2,10 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.source.RowSources;
@@ -124,14 +126,24 @@ final class SubtreePuller {
         SubtreeReply.Cursor cursor = null;
         boolean wasSorting = false;
         boolean hasDelivered = false;
+        Queue<ByteBuffer> pages = new ArrayDeque<>();
         for (List<Integer> missing = sink.listUnfinishedPartitions(partitions);
                 !missing.isEmpty();
                 missing = sink.listUnfinishedPartitions(partitions)) {
             SubtreeRequest request =
                     new SubtreeRequest(pull.job(), pull.levelCount(), missing, pull.treeNodeIds(), cursor);
-            SubtreeReply reply = worker.equals(node.getName())
+            boolean isLocal = worker.equals(node.getName());
+            if (!isLocal && !hasDelivered) {
+                pages.addAll(ReplyPrefetcher.getInstance(node, workspace).fetchFirstPages(worker, request));
+            }
+            SubtreeReply reply = isLocal
                     ? localSource.serveLocally(workspace, request, sink)
-                    : callSource(workspace, worker, request, hasDelivered, sink);
+                    : addPage(
+                            worker,
+                            pages.isEmpty()
+                                    ? node.peers().callNode(worker, SubtreeRequest.METHOD, request)
+                                    : pages.remove(),
+                            sink);
             sink.finishPartitions(reply.finishedPartitions());
             if (reply.equals(SubtreeReply.SORTING)) {
                 checkSortingSource(workspace, worker, request);
@@ -147,12 +159,7 @@ final class SubtreePuller {
         }
     }
 
-    private SubtreeReply callSource(
-            Workspace workspace, String worker, SubtreeRequest request, boolean hasDelivered, SubtreeSink sink) {
-        Optional<ByteBuffer> wholeReply = hasDelivered
-                ? Optional.empty()
-                : ReplyPrefetcher.getInstance(node, workspace).fetchWholeReply(worker, request);
-        ByteBuffer message = wholeReply.orElseGet(() -> node.peers().callNode(worker, SubtreeRequest.METHOD, request));
+    private static SubtreeReply addPage(String worker, ByteBuffer message, SubtreeSink sink) {
         SubtreeReply reply = SubtreeReply.readFrom(message);
         sink.startPartitions(reply.startedPartitions());
         sink.addSegments(message);

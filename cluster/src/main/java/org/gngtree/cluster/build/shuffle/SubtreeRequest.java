@@ -16,4 +16,12 @@ record SubtreeRequest(
         implements BuildJob.Request {
     static final RpcMethod<SubtreeRequest, ByteBuffer> METHOD =
             RpcMethod.defineBulk("build.pull-shard", RpcMethod.Purpose.SHUFFLE, SubtreeRequest.class);
+
+    /** Returns the request for the page that follows {@code reply}, which has no partitions if that was the last. */
+    SubtreeRequest continueAfter(SubtreeReply reply) {
+        List<Integer> unfinished = partitions.stream()
+                .filter(index -> !reply.finishedPartitions().contains(index))
+                .toList();
+        return new SubtreeRequest(job, levelCount, unfinished, treeNodeIds, reply.cursor());
+    }
 }
