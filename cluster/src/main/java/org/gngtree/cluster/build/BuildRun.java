@@ -74,7 +74,14 @@ final class BuildRun implements AutoCloseable {
                 leadership,
                 job.key().id());
         this.publisher = new VersionPublisher(
-                node, services.replicator, services.versionLoader, services.recorder, leadership, job.key(), shards);
+                node,
+                services.replicator,
+                services.transfer,
+                services.versionLoader,
+                services.recorder,
+                leadership,
+                job.key(),
+                shards);
     }
 
     void advanceToCommit() {
@@ -87,6 +94,7 @@ final class BuildRun implements AutoCloseable {
     @Override
     public void close() {
         pass.close();
+        publisher.close();
     }
 
     private void buildVersion() {
@@ -98,6 +106,7 @@ final class BuildRun implements AutoCloseable {
         InputPass.Result result = pass.assignRows(tree.getLevels());
         RowAssignment assignment = result.assignment();
         ShardPlan plan = recordStep("Place subtrees", () -> loadOrSavePlan(tree, assignment));
+        publisher.startManifest(tree, plan);
         for (boolean isPublished = false; !isPublished; ) {
             buildMissingShards(result.job(), tree, plan, assignment);
             if (shards.getCount() == plan.getShardCount()) {

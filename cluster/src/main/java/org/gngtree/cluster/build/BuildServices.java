@@ -29,6 +29,7 @@ import org.gngtree.cluster.storage.PatchTransfer;
 public final class BuildServices {
     final NodeContext node;
 
+    final BlobTransfer transfer;
     final BlobReplicator replicator;
     final ManifestCache manifests;
     final EditCache edits;
@@ -56,6 +57,7 @@ public final class BuildServices {
         this.node = files.node();
         BlobStore store = files.store();
 
+        this.transfer = transfer;
         this.replicator = replicator;
         this.manifests = files.manifests();
         this.edits = files.edits();

@@ -16,6 +16,16 @@ public final class Broadcast {
     /** Calls all {@code nodes} at once, and returns the replies of those that neither fail nor straggle. */
     public static <R> SortedMap<String, R> callEach(
             Scheduler scheduler, HedgePolicy hedgePolicy, Collection<String> nodes, Function<String, R> call) {
+        return callEach(scheduler, hedgePolicy, nodes, nodes.size(), call);
+    }
+
+    /** The same, but returns once there are {@code sufficientCount} replies. The other calls continue. */
+    public static <R> SortedMap<String, R> callEach(
+            Scheduler scheduler,
+            HedgePolicy hedgePolicy,
+            Collection<String> nodes,
+            int sufficientCount,
+            Function<String, R> call) {
         SortedMap<String, R> replies = new TreeMap<>();
         CallDurations durations = new CallDurations();
         AtomicInteger pendingCount = new AtomicInteger(nodes.size());
@@ -29,11 +39,14 @@ public final class Broadcast {
             };
             mailbox.startCall(() -> call.apply(node), onSuccess, error -> pendingCount.decrementAndGet());
         }
-        mailbox.runUntil(() -> pendingCount.get() == 0, hedgePolicy.getCheckInterval(), () -> {
-            if (scheduler.getNanoTime() - startNanoTime > hedgePolicy.getDelayNanos(durations, nodes.size())) {
-                pendingCount.set(0);
-            }
-        });
+        mailbox.runUntil(
+                () -> pendingCount.get() == 0 || replies.size() >= sufficientCount,
+                hedgePolicy.getCheckInterval(),
+                () -> {
+                    if (scheduler.getNanoTime() - startNanoTime > hedgePolicy.getDelayNanos(durations, nodes.size())) {
+                        pendingCount.set(0);
+                    }
+                });
         return replies;
     }
 }

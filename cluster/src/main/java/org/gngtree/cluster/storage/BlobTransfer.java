@@ -60,13 +60,18 @@ public final class BlobTransfer {
 
     /** Serves {@code bytes} from memory as blob {@code name} while {@code action} runs. The blob lists this node as its source. */
     <T> T offerBytes(String name, byte[] bytes, Function<Blob, T> action) {
-        offeredContents.put(name, bytes);
-        try {
-            return action.apply(new Blob(
-                    name, bytes.length, Checksums.computeCrc(bytes, 0, bytes.length), List.of(node.getName())));
-        } finally {
-            offeredContents.remove(name, bytes);
+        try (Offer offer = openOffer(name, bytes)) {
+            return action.apply(offer.getBlob());
         }
+    }
+
+    /** Like {@link #offerBytes}, until the result is closed. */
+    public Offer openOffer(String name, byte[] bytes) {
+        return new Offer(name, bytes);
+    }
+
+    boolean isOffered(Blob blob) {
+        return offeredContents.containsKey(blob.name());
     }
 
     /** Has {@code worker} checksum its copy of {@code blob}, and mark it if it is damaged. Returns whether it is confirmed intact. */
@@ -84,7 +89,7 @@ public final class BlobTransfer {
         return fetches.computeShared(
                 new FetchRequest(blob),
                 () -> store.checkBlob(blob, Scheduler.WorkClass.DISK)
-                        || (offeredContents.containsKey(blob.name()) && copyToStore(blob, node.getName()))
+                        || (isOffered(blob) && copyToStore(blob, node.getName()))
                         || trySources(blob, source -> {
                             try {
                                 return copyToStore(blob, source);
@@ -230,6 +235,27 @@ public final class BlobTransfer {
             source.readFully(request.position(), piece);
             return piece;
         });
+    }
+
+    /** Bytes that this node serves from memory. */
+    public final class Offer implements AutoCloseable {
+        private final Blob blob;
+        private final byte[] bytes;
+
+        private Offer(String name, byte[] bytes) {
+            this.bytes = bytes;
+            blob = new Blob(name, bytes.length, Checksums.computeCrc(bytes, 0, bytes.length), List.of(node.getName()));
+            offeredContents.put(name, bytes);
+        }
+
+        public Blob getBlob() {
+            return blob;
+        }
+
+        @Override
+        public void close() {
+            offeredContents.remove(blob.name(), bytes);
+        }
     }
 
     private record ReadRequest(String name, long position, int length) implements TrafficMeter.Metered {

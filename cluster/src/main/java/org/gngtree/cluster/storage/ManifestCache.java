@@ -2,6 +2,7 @@ package org.gngtree.cluster.storage;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,6 +21,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -30,13 +33,15 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ManifestParts;
 import org.gngtree.core.shard.ShardSummary;
 
 /**
  * Loads manifests, and keeps the {@link ResidentManifests}.
  *
  * <p>Every node needs them to route queries, so they spread along a binary tree over the members rather than from their
- * three replicas. A node forwards each piece as soon as it has it, and keeps a copy of the file on disk.
+ * three replicas. A node forwards each piece as soon as it has it, and keeps a copy of the file on disk. The
+ * {@link ManifestParts} of a running build spread in the same way.
  */
 public final class ManifestCache {
     private static final RpcMethod<PieceRequest, ByteBuffer> READ_PIECE = new RpcMethod<>(
@@ -66,6 +71,7 @@ public final class ManifestCache {
     private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT, true);
     private final Semaphore diskPermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT);
     private final ForwardedPieces<PieceRequest> forwardedPieces;
+    private final PrefetchedParts prefetchedParts;
 
     public ManifestCache(NodeContext node, BlobStore store, BlobTransfer transfer) {
         this.node = node;
@@ -73,6 +79,7 @@ public final class ManifestCache {
         this.transfer = transfer;
         this.manifests = new ResidentManifests(node.scheduler(), node.memory());
         this.forwardedPieces = new ForwardedPieces<>(node.scheduler(), node.memory());
+        this.prefetchedParts = new PrefetchedParts(node.memory());
         node.rpc().registerHandler(READ_PIECE, this::getPiece);
     }
 
@@ -130,11 +137,30 @@ public final class ManifestCache {
 
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
     public LoadedManifest loadManifest(Blob blob) {
+        return loadManifest(blob, List.of());
+    }
+
+    /** Like {@link #loadManifest(Blob)}, and assembles the file from {@code parts} if there are any. */
+    public LoadedManifest loadManifest(Blob blob, List<Blob> parts) {
         return loads.computeShared(
                 blob.name(),
                 () -> manifests
                         .findManifest(blob.name())
-                        .orElseGet(() -> Tasks.runWithPermit(loadPermits, () -> readManifest(blob))));
+                        .orElseGet(() -> Tasks.runWithPermit(loadPermits, () -> readManifest(blob, parts))));
+    }
+
+    /** Starts to fetch those of {@code parts} that this node lacks. */
+    public void prefetchParts(List<Blob> parts) {
+        for (Blob part : parts) {
+            if (prefetchedParts.findPart(part).isEmpty()) {
+                node.scheduler().startThread(() -> prefetchedParts.fetchPart(part, () -> assembleFromTree(part)));
+            }
+        }
+    }
+
+    /** Returns the size of the pieces in which manifests are forwarded. */
+    public static int getPieceBytes(ClusterSettings settings) {
+        return Math.ceilDiv(settings.transferBytes(), PIECES_PER_TRANSFER);
     }
 
     /** Loads the manifest of a version that {@code catalog} retains, unless that would evict another. */
@@ -146,16 +172,18 @@ public final class ManifestCache {
     }
 
     /** A version is loaded when the shard cache is fullest, so that cache first returns borrowed memory for a large manifest. */
-    private LoadedManifest readManifest(Blob blob) {
+    private LoadedManifest readManifest(Blob blob, List<Blob> parts) {
         LoadedManifest loaded;
         try (MemoryBudget.Reservation reservation = node.memory().openReservation(MemoryPool.MANIFEST_LOADS)) {
             reservation.forceResize(Math.max(0, MEMORY_BYTES_PER_FILE_BYTE * blob.size() - MAX_REQUEST_BYTES));
-            byte[] bytes = fetchBytes(blob);
+            byte[] bytes = fetchBytes(blob, parts);
+            CompletableFuture<Boolean> storing = node.tasks().forkTask(() -> storeCopy(blob, bytes));
             loaded = node.scheduler().runWork(Scheduler.WorkClass.MANIFEST, () -> {
                 Manifest manifest = Manifest.fromBytes(bytes);
                 return new LoadedManifest(
                         manifest, manifests.findRouter(blob.name()).orElseGet(() -> new ShardRouter(manifest)));
             });
+            Tasks.joinUnwrapped(storing);
         }
         manifests.addManifest(blob.name(), loaded, (long) (MANIFEST_BYTES_PER_FILE_BYTE * blob.size()));
         return loaded;
@@ -166,6 +194,7 @@ public final class ManifestCache {
         Predicate<String> isObsolete = name -> !catalog.isOwnerActive(BlobNames.getOwnerId(name))
                 && !catalog.blobs().containsKey(name);
         manifests.removeManifests(isObsolete);
+        prefetchedParts.removeParts(name -> !catalog.isOwnerActive(BlobNames.getOwnerId(name)));
     }
 
     void removeExpiredPieces() {
@@ -195,16 +224,37 @@ public final class ManifestCache {
                 .toList());
     }
 
-    private byte[] fetchBytes(Blob blob) {
+    private byte[] fetchBytes(Blob blob, List<Blob> parts) {
         Optional<byte[]> contents = store.hasBlob(blob)
                 ? tryDiskAccess("Reading " + blob.name(), () -> transfer.loadBytes(blob.withReplicas(List.of())))
-                : assembleFromTree(blob);
-        byte[] bytes = contents.orElseGet(() -> transfer.loadRemoteBytes(withAllSources(blob)));
+                : assembleFromParts(blob, parts).or(() -> assembleFromTree(blob));
+        return contents.orElseGet(() -> transfer.loadRemoteBytes(withAllSources(blob)));
+    }
+
+    private boolean storeCopy(Blob blob, byte[] bytes) {
         if (!store.hasBlob(blob)) {
             tryDiskAccess("Storing " + blob.name(), () -> store.storeBytes(blob.name(), bytes));
         }
         forwardedPieces.removePieces(request -> request.blob().name().equals(blob.name()));
-        return bytes;
+        return true;
+    }
+
+    /** Returns empty if there are no {@code parts}, or one is unavailable. A part that the tree fails to deliver is read from its source. */
+    private Optional<byte[]> assembleFromParts(Blob blob, List<Blob> parts) {
+        List<byte[]> contents = new ArrayList<>();
+        for (Blob part : parts) {
+            prefetchedParts
+                    .fetchPart(part, () -> assembleFromTree(part))
+                    .or(() -> prefetchedParts.fetchPart(part, () -> assembleFromSource(part)))
+                    .ifPresent(contents::add);
+        }
+        return contents.isEmpty() || contents.size() < parts.size()
+                ? Optional.empty()
+                : node.scheduler()
+                        .runWork(
+                                Scheduler.WorkClass.MANIFEST,
+                                () -> Optional.of(ManifestParts.assembleFile(contents))
+                                        .filter(blob::matchesContents));
     }
 
     /**
@@ -226,13 +276,21 @@ public final class ManifestCache {
         return Optional.ofNullable(result.get());
     }
 
-    /** Returns empty if a piece is unavailable or corrupt. */
     private Optional<byte[]> assembleFromTree(Blob blob) {
+        return assemblePieces(blob, this::getPiece);
+    }
+
+    private Optional<byte[]> assembleFromSource(Blob blob) {
+        return assemblePieces(blob, this::readFromSource);
+    }
+
+    /** Returns empty if a piece is unavailable or corrupt. */
+    private Optional<byte[]> assemblePieces(Blob blob, Function<PieceRequest, ByteBuffer> reader) {
         try {
             return transfer.assembleBytes(
                     blob,
-                    Math.ceilDiv(node.settings().transferBytes(), PIECES_PER_TRANSFER),
-                    (position, length) -> getPiece(new PieceRequest(blob, position, length))
+                    getPieceBytes(node.settings()),
+                    (position, length) -> reader.apply(new PieceRequest(blob, position, length))
                             .duplicate()
                             .clear()
                             .limit(length));
@@ -243,16 +301,26 @@ public final class ManifestCache {
 
     private ByteBuffer getPiece(PieceRequest request) {
         Blob blob = request.blob();
-        if (store.hasBlob(blob)) {
+        if (store.hasBlob(blob) || transfer.isOffered(blob)) {
             return transfer.readPiece(node.getName(), blob, request.position(), request.length());
+        }
+        Optional<byte[]> part = prefetchedParts.findPart(blob);
+        if (part.isPresent()) {
+            return Codec.allocateBulk(request.length())
+                    .put(part.get(), Math.toIntExact(request.position()), request.length());
         }
         return forwardedPieces.getPiece(request, () -> {
             Optional<String> parent = findParent();
             return parent.isPresent()
                     ? node.peers().callNode(parent.get(), READ_PIECE, request)
-                    : transfer.trySources(
-                            blob, source -> transfer.readPiece(source, blob, request.position(), request.length()));
+                    : readFromSource(request);
         });
+    }
+
+    private ByteBuffer readFromSource(PieceRequest request) {
+        return transfer.trySources(
+                request.blob(),
+                source -> transfer.readPiece(source, request.blob(), request.position(), request.length()));
     }
 
     /** A parent always precedes its child in descending name order, so differing views cannot form a cycle. */

@@ -26,11 +26,12 @@ public final class Manifest {
 
     private static final int VERSION_WITH_PLAN = 2;
 
+    private static final int FRAME_OVERHEAD_BYTES = 3 * Integer.BYTES;
+
     private final UpperTree upperTree;
 
     private final ShardPlan plan;
     private final List<ShardSummary> summaries;
-    private final String treeDigest;
     private final long leafCount;
     private final int maxLeafSize;
 
@@ -42,22 +43,16 @@ public final class Manifest {
             throw new IllegalArgumentException(
                     "got %d shard summaries, expected %d".formatted(summaries.size(), plan.getShardCount()));
         }
-        byte[][] subtreeHashes = new byte[upperTree.getTreeNodeCount()][];
         long leafSum = 0;
         int leafSizeMax = 0;
         for (int shard = 0; shard < summaries.size(); shard++) {
-            int[] treeNodeIds = plan.getTreeNodeIds(shard);
-            List<SubtreeSummary> subtrees = summaries.get(shard).decodeSubtrees();
-            checkRowCounts(upperTree, shard, treeNodeIds, subtrees);
-            for (int index = 0; index < treeNodeIds.length; index++) {
-                SubtreeSummary subtree = subtrees.get(index);
-                subtreeHashes[treeNodeIds[index]] = subtree.hash();
+            List<ShardSummary.SubtreeTotals> subtrees = summaries.get(shard).decodeTotals();
+            checkRowCounts(upperTree, shard, plan.getTreeNodeIds(shard), subtrees);
+            for (ShardSummary.SubtreeTotals subtree : subtrees) {
                 leafSum += subtree.leafCount();
                 leafSizeMax = Math.max(leafSizeMax, subtree.maxLeafSize());
             }
         }
-        byte[] rootHash = hashUpperNode(upperTree, UpperTree.ROOT_NODE_ID, subtreeHashes);
-        this.treeDigest = HexFormat.of().formatHex(rootHash == null ? TreeHash.hashEmptyTree() : rootHash);
         this.leafCount = leafSum;
         this.maxLeafSize = leafSizeMax;
     }
@@ -82,11 +77,14 @@ public final class Manifest {
         return new FileHeader("manifest", version, "");
     }
 
-    private static void checkRowCounts(UpperTree tree, int shard, int[] treeNodeIds, List<SubtreeSummary> subtrees) {
+    private static void checkRowCounts(
+            UpperTree tree, int shard, int[] treeNodeIds, List<ShardSummary.SubtreeTotals> subtrees) {
         long[] expected = Arrays.stream(treeNodeIds)
                 .mapToLong(treeNodeId -> tree.getSpec(treeNodeId).rowCount())
                 .toArray();
-        long[] actual = subtrees.stream().mapToLong(SubtreeSummary::rowCount).toArray();
+        long[] actual = subtrees.stream()
+                .mapToLong(ShardSummary.SubtreeTotals::rowCount)
+                .toArray();
         if (!Arrays.equals(expected, actual)) {
             throw new IllegalArgumentException("shard %d has subtrees of %s rows, expected %s"
                     .formatted(shard, Arrays.toString(actual), Arrays.toString(expected)));
@@ -116,9 +114,18 @@ public final class Manifest {
         return summaries.get(shard);
     }
 
-    /** Returns the root's {@link TreeHash} in hexadecimal. */
+    /** Returns the root's {@link TreeHash} in hexadecimal. Each call hashes the upper tree, which most nodes never need. */
     public String getTreeDigest() {
-        return treeDigest;
+        byte[][] subtreeHashes = new byte[upperTree.getTreeNodeCount()][];
+        for (int shard = 0; shard < summaries.size(); shard++) {
+            int[] treeNodeIds = plan.getTreeNodeIds(shard);
+            List<ShardSummary.SubtreeTotals> subtrees = summaries.get(shard).decodeTotals();
+            for (int index = 0; index < treeNodeIds.length; index++) {
+                subtreeHashes[treeNodeIds[index]] = subtrees.get(index).hash();
+            }
+        }
+        byte[] rootHash = hashUpperNode(upperTree, UpperTree.ROOT_NODE_ID, subtreeHashes);
+        return HexFormat.of().formatHex(rootHash == null ? TreeHash.hashEmptyTree() : rootHash);
     }
 
     public long getRowCount() {
@@ -143,21 +150,35 @@ public final class Manifest {
      * and one frame for each shard's summary.
      */
     public byte[] toBytes() {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        List<byte[]> frames = new ArrayList<>(List.of(encodePlan(plan), upperTree.toBytes()));
+        summaries.forEach(summary -> frames.add(summary.toBytes()));
+        return encodeFile(chooseVersion(plan), frames);
+    }
+
+    static int chooseVersion(ShardPlan plan) {
+        return plan.getTargetRowCount().isPresent() ? VERSION_INITIAL : VERSION_WITH_PLAN;
+    }
+
+    static byte[] encodePlan(ShardPlan plan) {
+        OptionalLong targetRowCount = plan.getTargetRowCount();
+        return targetRowCount.isEmpty()
+                ? plan.toBytes()
+                : Buffers.allocate(Long.BYTES + Integer.BYTES)
+                        .putLong(targetRowCount.getAsLong())
+                        .putInt(plan.getShardCount())
+                        .array();
+    }
+
+    static byte[] encodeFile(int version, List<byte[]> frames) {
+        FileHeader header = createHeader(version);
+        ByteArrayOutputStream output = new ByteArrayOutputStream(header.toBytes().length
+                + frames.stream()
+                        .mapToInt(frame -> FRAME_OVERHEAD_BYTES + frame.length)
+                        .sum());
         try {
-            OptionalLong targetRowCount = plan.getTargetRowCount();
-            SectionWriter writer = new SectionWriter(
-                    output, createHeader(targetRowCount.isPresent() ? VERSION_INITIAL : VERSION_WITH_PLAN));
-            writer.writeFrame(
-                    targetRowCount.isEmpty()
-                            ? plan.toBytes()
-                            : Buffers.allocate(Long.BYTES + Integer.BYTES)
-                                    .putLong(targetRowCount.getAsLong())
-                                    .putInt(summaries.size())
-                                    .array());
-            writer.writeFrame(upperTree.toBytes());
-            for (ShardSummary summary : summaries) {
-                writer.writeFrame(summary.toBytes());
+            SectionWriter writer = new SectionWriter(output, header);
+            for (byte[] frame : frames) {
+                writer.writeFrame(frame);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("an in-memory write cannot fail", exception);

@@ -100,17 +100,38 @@ public final class ShardSummary {
                 new Hyperbox(Buffers.getFloats(buffer, dimension), Buffers.getFloats(buffer, dimension)));
         List<SubtreeSummary> subtrees = new ArrayList<>();
         while (subtrees.size() < subtreeCount) {
-            byte[] hash = new byte[TreeHash.SIZE_BYTES];
-            buffer.get(hash);
+            SubtreeTotals totals = readTotals(buffer);
             subtrees.add(new SubtreeSummary(
-                    hash,
-                    buffer.getInt(),
-                    buffer.getInt(),
-                    buffer.getInt(),
+                    totals.hash,
+                    totals.rowCount,
+                    totals.leafCount,
+                    totals.maxLeafSize,
                     grid.readRegion(buffer),
                     getFormat() == IndexFormat.MONOLITHIC ? 0 : buffer.getLong()));
         }
         return subtrees;
+    }
+
+    /** Like {@link #decodeSubtrees}, without the regions, which take most of its time. */
+    List<SubtreeTotals> decodeTotals() {
+        ByteBuffer buffer = Buffers.wrap(bytes).position(subtreeOffset);
+        int dimension = buffer.getInt();
+        int subtreeCount = buffer.getInt();
+        int firstOffset = buffer.position() + 2 * dimension * Float.BYTES;
+        int stride = SUBTREE_SCALAR_SIZE
+                + RegionGrid.computeRegionSize(dimension)
+                + (format == IndexFormat.MONOLITHIC ? 0 : Long.BYTES);
+        List<SubtreeTotals> subtrees = new ArrayList<>();
+        while (subtrees.size() < subtreeCount) {
+            subtrees.add(readTotals(buffer.position(firstOffset + subtrees.size() * stride)));
+        }
+        return subtrees;
+    }
+
+    private static SubtreeTotals readTotals(ByteBuffer buffer) {
+        byte[] hash = new byte[TreeHash.SIZE_BYTES];
+        buffer.get(hash);
+        return new SubtreeTotals(hash, buffer.getInt(), buffer.getInt(), buffer.getInt());
     }
 
     /** Returns whether both summaries describe the same rows, attributes, trees and row order. Their regions may differ. */
@@ -145,4 +166,7 @@ public final class ShardSummary {
     public int hashCode() {
         return Arrays.hashCode(bytes);
     }
+
+    /** The fields of a {@link SubtreeSummary} that precede its region. */
+    record SubtreeTotals(byte[] hash, int rowCount, int leafCount, int maxLeafSize) {}
 }

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Blob;
@@ -30,6 +31,7 @@ public final class FinishedShards {
     private final Set<Integer> uncheckedIndexes = new TreeSet<>();
 
     private Set<String> timedOutWorkers = Set.of();
+    private BiConsumer<Integer, ShardResult> listener = (_, _) -> {};
 
     public FinishedShards(NodeContext node, BlobReplicator replicator) {
         this.node = node;
@@ -39,6 +41,12 @@ public final class FinishedShards {
     public void addShard(int shardIndex, ShardResult result) {
         results.put(shardIndex, result);
         uncheckedIndexes.add(shardIndex);
+        listener.accept(shardIndex, result);
+    }
+
+    /** Has {@link #addShard} call {@code newListener}. */
+    void setListener(BiConsumer<Integer, ShardResult> newListener) {
+        listener = newListener;
     }
 
     public int getCount() {

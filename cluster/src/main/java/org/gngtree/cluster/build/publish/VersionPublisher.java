@@ -5,9 +5,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -17,27 +18,34 @@ import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.cache.VersionLoader;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
+import org.jspecify.annotations.Nullable;
 
 /** Commits the finished shards of one build as a version, once each file has loaded on enough replicas. */
-public final class VersionPublisher {
+public final class VersionPublisher implements AutoCloseable {
     private final NodeContext node;
 
     private final BlobReplicator replicator;
+    private final BlobTransfer transfer;
     private final VersionLoader versionLoader;
     private final BuildRecorder recorder;
     private final Leadership leadership;
     private final BuildKey key;
     private final FinishedShards shards;
+    private @Nullable ManifestStream stream;
 
     public VersionPublisher(
             NodeContext node,
             BlobReplicator replicator,
+            BlobTransfer transfer,
             VersionLoader versionLoader,
             BuildRecorder recorder,
             Leadership leadership,
@@ -46,6 +54,7 @@ public final class VersionPublisher {
         this.node = node;
 
         this.replicator = replicator;
+        this.transfer = transfer;
         this.versionLoader = versionLoader;
         this.recorder = recorder;
         this.leadership = leadership;
@@ -53,18 +62,58 @@ public final class VersionPublisher {
         this.shards = shards;
     }
 
+    /** Starts to send the manifest to the nodes, unless that is already under way. Call it before any shard is added. */
+    public void startManifest(UpperTree tree, ShardPlan plan) {
+        if (stream == null) {
+            ManifestStream started = new ManifestStream(node, transfer, versionLoader, key, tree, plan);
+            shards.setListener((index, result) -> started.addSummary(index, result.summary(), shards.getCount()));
+            stream = started;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (stream != null) {
+            stream.close();
+        }
+    }
+
     /** Publishes the version and returns true, or starts to restore the shards that lack replicas and returns false. */
     public boolean tryPublishVersion(UpperTree tree, InputChecksum inputChecksum) {
-        Manifest manifest = recorder.recordSpan(key.id(), "Create manifest", () -> createManifest(tree, inputChecksum));
-        Blob manifestBlob = recorder.recordSpan(
-                key.id(), "Store manifest", () -> replicator.replicateBytes(key.getManifestName(), manifest.toBytes()));
         List<Blob> shardBlobs = shards.listBlobs();
-        Map<String, Set<String>> blobNamesByNode = new HashMap<>(recorder.recordSpan(
-                key.id(), "Load version", () -> versionLoader.loadVersion(manifestBlob, shardBlobs)));
+        List<Blob> parts = Objects.requireNonNull(stream).finishParts();
+        CompletableFuture<Map<String, Set<String>>> preparation = versionLoader.canPrepareVersion()
+                ? node.tasks()
+                        .forkTask(() -> recorder.recordSpan(
+                                key.id(), "Load indexes", () -> versionLoader.prepareVersion(parts, shardBlobs)))
+                : null;
+        Manifest manifest = recorder.recordSpan(key.id(), "Create manifest", () -> createManifest(tree, inputChecksum));
+        CompletableFuture<String> treeDigest =
+                node.scheduler().startWork(Scheduler.WorkClass.MANIFEST, manifest::getTreeDigest);
+        byte[] manifestBytes = manifest.toBytes();
+        // The nodes that are still loading at the commit then read the leader's own copy.
+        try (BlobTransfer.Offer offer = transfer.openOffer(key.getManifestName(), manifestBytes)) {
+            Blob manifestBlob = offer.getBlob();
+            Map<String, Set<String>> blobNamesByNode = recorder.recordSpan(
+                    key.id(),
+                    "Load version",
+                    () -> preparation == null
+                            ? versionLoader.loadVersion(manifestBlob, shardBlobs)
+                            : versionLoader.loadManifest(manifestBlob, parts, shardBlobs));
+            Blob replicatedManifest = chooseManifestReplicas(manifestBlob, blobNamesByNode)
+                    .orElseGet(() -> replicator.replicateBytes(manifestBlob.name(), manifestBytes));
+            return tryCommitVersion(
+                    Tasks.joinUnwrapped(treeDigest),
+                    replicatedManifest,
+                    shardBlobs,
+                    preparation == null ? blobNamesByNode : Tasks.joinUnwrapped(preparation));
+        }
+    }
+
+    private boolean tryCommitVersion(
+            String treeDigest, Blob manifestBlob, List<Blob> shardBlobs, Map<String, Set<String>> indexNamesByNode) {
         Catalog catalog = leadership.getCatalog();
-        // The operator may stop a draining worker at any time, because its blob count omits uncommitted index files.
-        blobNamesByNode.keySet().retainAll(Set.copyOf(catalog.listAcceptingWorkers()));
-        Confirmations confirmations = new Confirmations(blobNamesByNode);
+        Confirmations confirmations = Confirmations.create(catalog, indexNamesByNode);
         Placement placement = replicator.getPlacement(catalog);
         List<Blob> confirmedShards =
                 shardBlobs.stream().map(confirmations::keepConfirmedReplicas).toList();
@@ -77,11 +126,11 @@ public final class VersionPublisher {
             deficientShards.forEach(blob -> shards.startRestoration(blob, failedNodes));
             return false;
         }
-        leadership.commitCommand(new BuildCommands.PublishVersion(
+        recorder.recordSpan(
                 key.id(),
-                manifest.getTreeDigest(),
-                chooseManifestReplicas(manifestBlob, confirmations, placement),
-                confirmedShards));
+                "Publish version",
+                () -> leadership.commitCommand(
+                        new BuildCommands.PublishVersion(key.id(), treeDigest, manifestBlob, confirmedShards)));
         return true;
     }
 
@@ -97,25 +146,34 @@ public final class VersionPublisher {
         return manifest;
     }
 
-    /** Every worker stores the manifest when it loads the version, so any of them can replace a failed replica. */
-    private Blob chooseManifestReplicas(Blob manifestBlob, Confirmations confirmations, Placement placement) {
-        List<String> holders = new ArrayList<>(
-                confirmations.keepConfirmedReplicas(manifestBlob).replicas());
-        for (String worker : node.peers().listAvailableWorkers()) {
-            if (!placement.isSufficient(holders)
-                    && !holders.contains(worker)
-                    && confirmations.isConfirmed(worker, manifestBlob)) {
-                holders.add(worker);
+    /** Every worker stores the manifest when it loads the version, so its replicas need no transfer of their own, unless too few have succeeded. */
+    private Optional<Blob> chooseManifestReplicas(Blob manifestBlob, Map<String, Set<String>> blobNamesByNode) {
+        Catalog catalog = leadership.getCatalog();
+        Confirmations confirmations = Confirmations.create(catalog, blobNamesByNode);
+        Placement placement = replicator.getPlacement(catalog);
+        List<String> holders = new ArrayList<>();
+        while (!placement.isSufficient(holders)) {
+            Optional<String> holder = placement.chooseTarget(
+                    holders,
+                    Long.hashCode(key.id()) & Integer.MAX_VALUE,
+                    worker -> confirmations.isConfirmed(worker, manifestBlob));
+            if (holder.isEmpty()) {
+                return Optional.empty();
             }
+            holders.add(holder.get());
         }
-        if (!placement.isSufficient(holders)) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "too few workers have loaded " + manifestBlob.name());
-        }
-        return manifestBlob.withReplicas(holders);
+        return Optional.of(manifestBlob.withReplicas(holders));
     }
 
     /** The files that each node has loaded. */
     private record Confirmations(Map<String, Set<String>> blobNamesByNode) {
+        /** The operator may stop a draining worker at any time, because its blob count omits uncommitted index files. */
+        static Confirmations create(Catalog catalog, Map<String, Set<String>> blobNamesByNode) {
+            Map<String, Set<String>> acceptedNames = new HashMap<>(blobNamesByNode);
+            acceptedNames.keySet().retainAll(Set.copyOf(catalog.listAcceptingWorkers()));
+            return new Confirmations(acceptedNames);
+        }
+
         boolean isConfirmed(String worker, Blob blob) {
             return blobNamesByNode.getOrDefault(worker, Set.of()).contains(blob.name());
         }

@@ -5,16 +5,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -22,11 +25,18 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.jspecify.annotations.Nullable;
 
 /** The two steps that bring a version into service on all reachable nodes: loading its files, and switching to it. */
 public final class VersionLoader {
     private static final RpcMethod<LoadRequest, LoadReply> LOAD = RpcMethod.define(
             "version.load", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, LoadRequest.class, LoadReply.class);
+    private static final RpcMethod<PrepareRequest, LoadReply> PREPARE = RpcMethod.define(
+            "version.prepare",
+            RpcMethod.Purpose.CONTROL,
+            RpcMethod.LONG_TIMEOUT,
+            PrepareRequest.class,
+            LoadReply.class);
     private static final RpcMethod<Long, Long> ACTIVATE = RpcMethod.define(
             "version.activate", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(15), Long.class, Long.class);
     private static final HedgePolicy STRAGGLER_POLICY =
@@ -38,6 +48,9 @@ public final class VersionLoader {
      */
     private static final Duration MAX_LOAD_DURATION =
             STRAGGLER_POLICY.minDelay().minusSeconds(3);
+
+    /** The commit does not wait for the manifest of one in this many nodes. Such a node delays only the queries that clients send to it. */
+    private static final int NODES_PER_LATE_MANIFEST = 20;
 
     /** Short, because each activation takes this long while a machine is switched off. */
     private static final Duration DOWN_NODE_TIMEOUT = Duration.ofSeconds(1);
@@ -56,6 +69,10 @@ public final class VersionLoader {
         this.shards = shards;
         this.roles = roles;
         node.rpc().registerHandler(LOAD, this::loadLocalFiles);
+        node.rpc().registerHandler(PREPARE, request -> {
+            manifests.prefetchParts(request.manifestParts());
+            return new LoadReply(confirmShards(request.shards()));
+        });
         node.rpc().registerHandler(ACTIVATE, revision -> {
             long appliedRevision = node.catalogClient().awaitRevision(revision).revision();
             node.catalogClient().flushAppliedRevision();
@@ -63,25 +80,69 @@ public final class VersionLoader {
         });
     }
 
-    /** Loads the manifest on all nodes and each index on its first healthy replica. Returns the files that each node confirms. */
+    /** Returns whether every node knows {@link #prepareVersion}. */
+    public boolean canPrepareVersion() {
+        return node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+    }
+
+    /**
+     * Has all nodes start to fetch {@code manifestParts}, and loads each index on its first healthy replica. Returns the index files that
+     * each node confirms.
+     */
+    public Map<String, Set<String>> prepareVersion(List<Blob> manifestParts, List<Blob> shardBlobs) {
+        Map<String, List<Blob>> shardsByNode = groupByReplica(shardBlobs);
+        List<String> names = listLoadingNodes(shardsByNode);
+        return collectNames(callNodes(
+                names,
+                names.size(),
+                PREPARE,
+                name -> new PrepareRequest(manifestParts, shardsByNode.getOrDefault(name, List.of()))));
+    }
+
+    /** Loads {@code manifest} on nearly all nodes, from {@code parts} if there are any. Returns the files that each node confirms. */
+    public Map<String, Set<String>> loadManifest(Blob manifest, List<Blob> parts, List<Blob> shardBlobs) {
+        List<String> names = listLoadingNodes(groupByReplica(shardBlobs));
+        return collectNames(callNodes(
+                names,
+                names.size() - names.size() / NODES_PER_LATE_MANIFEST,
+                LOAD,
+                _ -> new LoadRequest(manifest, List.of(), parts)));
+    }
+
+    /** Does the work of {@link #prepareVersion} and {@link #loadManifest} in one call, which every feature level has. */
     public Map<String, Set<String>> loadVersion(Blob manifest, List<Blob> shardBlobs) {
-        Map<String, List<Blob>> shardsByNode = new HashMap<>();
-        for (Blob shard : shardBlobs) {
-            shard.replicas()
-                    .forEach(worker -> shardsByNode
-                            .computeIfAbsent(worker, key -> new ArrayList<>())
-                            .add(shard));
+        Map<String, List<Blob>> shardsByNode = groupByReplica(shardBlobs);
+        List<String> names = listLoadingNodes(shardsByNode);
+        return collectNames(callNodes(
+                names,
+                names.size(),
+                LOAD,
+                name -> new LoadRequest(manifest, shardsByNode.getOrDefault(name, List.of()), null)));
+    }
+
+    private static Map<String, List<Blob>> groupByReplica(List<Blob> blobs) {
+        Map<String, List<Blob>> blobsByNode = new HashMap<>();
+        for (Blob blob : blobs) {
+            blob.replicas()
+                    .forEach(worker -> blobsByNode
+                            .computeIfAbsent(worker, _ -> new ArrayList<>())
+                            .add(blob));
         }
-        Map<String, Set<String>> confirmedNames = new TreeMap<>();
-        // A slow worker without a replica has nothing to confirm, and loads the manifest after the commit.
-        List<String> names = listLiveNodes().stream()
-                .filter(name -> !node.catalogClient().isSlow(name)
-                        || shardsByNode.containsKey(name)
-                        || manifest.replicas().contains(name))
+        return blobsByNode;
+    }
+
+    /** A slow worker without a replica has nothing to confirm, and loads the manifest after the commit. */
+    private List<String> listLoadingNodes(Map<String, List<Blob>> shardsByNode) {
+        return listLiveNodes().stream()
+                .filter(name ->
+                        !node.catalogClient().isSlow(name) || shardsByNode.containsKey(name) || shardsByNode.isEmpty())
                 .toList();
-        callNodes(names, LOAD, name -> new LoadRequest(manifest, shardsByNode.getOrDefault(name, List.of())))
-                .forEach((name, reply) -> confirmedNames.put(name, reply.names()));
-        return confirmedNames;
+    }
+
+    private static Map<String, Set<String>> collectNames(Map<String, LoadReply> replies) {
+        Map<String, Set<String>> namesByNode = new TreeMap<>();
+        replies.forEach((name, reply) -> namesByNode.put(name, reply.names()));
+        return namesByNode;
     }
 
     /** Has this worker prepare shard {@code name}, which it is building, to answer queries from the switch on. */
@@ -108,7 +169,7 @@ public final class VersionLoader {
                         node.tasks().forkTask(() -> node.rpc().callNode(member.descriptor(), ACTIVATE, revision)))
                 .map(call -> node.tasks().forkTask(() -> node.tasks().awaitDone(call, DOWN_NODE_TIMEOUT)))
                 .toList();
-        callNodes(liveNames, ACTIVATE, name -> revision);
+        callNodes(liveNames, liveNames.size(), ACTIVATE, name -> revision);
         downNodeWaits.forEach(CompletableFuture::join);
     }
 
@@ -133,30 +194,38 @@ public final class VersionLoader {
     }
 
     private <Q, R> SortedMap<String, R> callNodes(
-            List<String> names, RpcMethod<Q, R> method, Function<String, Q> requestFunction) {
+            List<String> names, int sufficientCount, RpcMethod<Q, R> method, Function<String, Q> requestFunction) {
         return Broadcast.callEach(
                 node.scheduler(),
                 STRAGGLER_POLICY,
                 names,
+                sufficientCount,
                 name -> node.peers().callNode(name, method, requestFunction.apply(name)));
     }
 
     private LoadReply loadLocalFiles(LoadRequest request) {
-        long startNanoTime = node.scheduler().getNanoTime();
-        Set<String> names = new TreeSet<>();
         Blob manifest = request.manifest();
-        if (Tasks.tryAction("Loading " + manifest.name(), () -> manifests.loadManifest(manifest))
-                && store.hasBlob(manifest)) {
+        List<Blob> parts = Objects.requireNonNullElse(request.manifestParts(), List.of());
+        CompletableFuture<Set<String>> confirmation = node.tasks().forkTask(() -> confirmShards(request.shards()));
+        boolean isLoaded = Tasks.tryAction("Loading " + manifest.name(), () -> manifests.loadManifest(manifest, parts));
+        Set<String> names = new TreeSet<>(Tasks.joinUnwrapped(confirmation));
+        if (isLoaded && store.hasBlob(manifest)) {
             names.add(manifest.name());
         }
-        CompletableFuture<Boolean> preload = node.tasks().forkTask(() -> preloadShards(request.shards()));
-        Duration timeout = MAX_LOAD_DURATION.minus(node.tasks().getElapsed(startNanoTime));
-        if (node.tasks().awaitDone(preload, timeout.isNegative() ? Duration.ZERO : timeout)) {
+        return new LoadReply(names);
+    }
+
+    /** Loads those of {@code blobs} that this worker will answer for, and returns the names of all that it holds. */
+    private Set<String> confirmShards(List<Blob> blobs) {
+        if (blobs.isEmpty()) {
+            return Set.of();
+        }
+        CompletableFuture<Boolean> preload = node.tasks().forkTask(() -> preloadShards(blobs));
+        if (node.tasks().awaitDone(preload, MAX_LOAD_DURATION)) {
             Tasks.joinUnwrapped(preload);
         }
         // The other replicas were checksummed on receipt. A load that fails marks its file as damaged.
-        request.shards().stream().filter(store::hasBlob).map(Blob::name).forEach(names::add);
-        return new LoadReply(names);
+        return blobs.stream().filter(store::hasBlob).map(Blob::name).collect(Collectors.toCollection(TreeSet::new));
     }
 
     private boolean preloadShards(List<Blob> blobs) {
@@ -175,7 +244,11 @@ public final class VersionLoader {
         return isPreferred;
     }
 
-    private record LoadRequest(Blob manifest, List<Blob> shards) {}
+    private record PrepareRequest(List<Blob> manifestParts, List<Blob> shards) {}
+
+    /** {@code manifestParts} is null below {@link FeatureLevels#LEVEL_2}. */
+    private record LoadRequest(
+            Blob manifest, List<Blob> shards, @Nullable List<Blob> manifestParts) {}
 
     private record LoadReply(Set<String> names) {}
 }
