@@ -41,9 +41,10 @@ class ValueBroadcastTest implements ClusterListener {
     private final Map<String, Long> receivedBytes = new TreeMap<>();
     private long pushedPieceCount;
     private long fetchedBytes;
-    private long lastPushNanoTime;
 
-    /** From the leader's last push until its first call of the pass, or -1. */
+    private long lastResultNanoTime;
+
+    /** From the last result of the training until the first call of the pass, or -1. */
     private long passDelayNanos = -1;
 
     @BeforeEach
@@ -53,13 +54,11 @@ class ValueBroadcastTest implements ClusterListener {
 
     @Override
     public void observeMessage(SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-        if (source.getName().equals("coordinator-0") && !reply) {
-            long nanoTime = scripted.cluster.getLoop().getNowNanos();
-            if (method.equals(PUSH_METHOD)) {
-                lastPushNanoTime = nanoTime;
-            } else if (method.startsWith("build.run.") && passDelayNanos < 0) {
-                passDelayNanos = nanoTime - lastPushNanoTime;
-            }
+        long nanoTime = scripted.cluster.getLoop().getNowNanos();
+        if (reply && target.getName().equals("coordinator-0") && method.matches("build\\.(train|reduce).*")) {
+            lastResultNanoTime = nanoTime;
+        } else if (!reply && method.startsWith("build.run.") && passDelayNanos < 0) {
+            passDelayNanos = nanoTime - lastResultNanoTime;
         }
         if (method.equals(PUSH_METHOD) && !reply) {
             pushedPieceCount++;

@@ -88,12 +88,18 @@ final class ValueBroadcast {
                 .isLargeCluster(node.peers().listAvailableWorkers().size());
     }
 
+    /** Sends {@code piece} to the first of {@code targets} that accepts it, which forwards it to the following ones. */
     private void startPush(Piece piece, List<String> targets) {
-        Piece forwarded = piece.withTargets(targets.subList(1, targets.size()));
-        node.scheduler()
-                .startThread(() -> Tasks.tryAction(
-                        "Pushing " + piece.name,
-                        () -> node.peers().callNode(targets.getFirst(), PUSH_PIECE, forwarded)));
+        node.scheduler().startThread(() -> {
+            for (int index = 0; index < Math.min(targets.size(), FAN_OUT); index++) {
+                String target = targets.get(index);
+                Piece forwarded = piece.withTargets(targets.subList(index + 1, targets.size()));
+                if (Tasks.tryAction(
+                        "Pushing " + piece.name, () -> node.peers().callNode(target, PUSH_PIECE, forwarded))) {
+                    return;
+                }
+            }
+        });
     }
 
     private synchronized Arrival getArrival(String name) {
