@@ -2,7 +2,9 @@ package org.gngtree.cluster.build;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
@@ -22,6 +24,7 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.ShardLayout;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.dispatch.TaskSpec;
 import org.gngtree.cluster.membership.Leadership;
@@ -105,10 +108,16 @@ final class BuildRun implements AutoCloseable {
         progress.advanceTo(BuildPhase.PARTITION, 0);
         InputPass.Result result = pass.assignRows(tree.getLevels());
         RowAssignment assignment = result.assignment();
-        ShardPlan plan = recordStep("Place subtrees", () -> loadOrSavePlan(tree, assignment));
+        ShardPlanner planner = new ShardPlanner(
+                node,
+                services.workerShares,
+                workspace.getInput(),
+                assignment,
+                () -> getBuild().sources());
+        ShardPlan plan = recordStep("Place subtrees", () -> loadOrSavePlan(tree, planner));
         publisher.startManifest(tree, plan);
         for (boolean isPublished = false; !isPublished; ) {
-            buildMissingShards(result.job(), tree, plan, assignment);
+            buildMissingShards(result.job(), tree, plan, planner, assignment);
             if (shards.getCount() == plan.getShardCount()) {
                 progress.advanceTo(BuildPhase.COMMIT, 0);
                 rowCounts = assignment.countRows(plan, shards.listBuilders());
@@ -118,14 +127,12 @@ final class BuildRun implements AutoCloseable {
     }
 
     /** A build that an earlier release has started may already have stored shards of the plan that it derived from the tree. */
-    private ShardPlan loadOrSavePlan(UpperTree tree, RowAssignment assignment) {
+    private ShardPlan loadOrSavePlan(UpperTree tree, ShardPlanner planner) {
         long buildId = job.key().id();
         if (findLayout() == null
                 && getBuild().featureLevel() != null
                 && workspace.getInput().rowCount() > 0) {
-            previousShards.saveLayout(
-                    tree,
-                    ancestry -> ShardPlanner.createLayout(node, workspace.getInput(), tree, assignment, ancestry));
+            previousShards.saveLayout(tree, ancestry -> planner.createLayout(tree, ancestry));
         }
         previousShards.restoreLostFiles();
         return ShardLayout.decodePlan(leadership.getCatalog(), buildId, tree);
@@ -149,7 +156,8 @@ final class BuildRun implements AutoCloseable {
         }
     }
 
-    private void buildMissingShards(BuildJob sourcedJob, UpperTree tree, ShardPlan plan, RowAssignment assignment) {
+    private void buildMissingShards(
+            BuildJob sourcedJob, UpperTree tree, ShardPlan plan, ShardPlanner planner, RowAssignment assignment) {
         checkActive();
         shards.awaitRestorations();
         List<Integer> missingIndexes = shards.listMissingIndexes(plan);
@@ -158,13 +166,12 @@ final class BuildRun implements AutoCloseable {
         }
         reportShardProgress(plan);
         ShardLayout layout = findLayout();
-        List<TaskSpec> specs = missingIndexes.stream()
-                .map(index -> new TaskSpec(
-                        index,
-                        plan.getRowCount(index),
-                        layout == null ? null : layout.builders().get(index),
-                        null))
-                .toList();
+        List<String> builders = layout == null ? List.of() : layout.builders();
+        List<TaskSpec> tasks = planner.createTasks(plan, builders);
+        List<TaskSpec> specs = missingIndexes.stream().map(tasks::get).toList();
+        UnaryOperator<List<String>> slowWorkerSelector = planner.createSlowWorkerSelector();
+        boolean namesSlowWorkers = leadership.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+        AtomicReference<List<String>> slowWorkers = new AtomicReference<>(slowWorkerSelector.apply(List.of()));
         // Only a rebuild in a large cluster has many sources with few rows of a shard.
         boolean prefetchesReplies = workspace.getSources(sourcedJob).hasRowFiles()
                 && node.settings()
@@ -175,6 +182,7 @@ final class BuildRun implements AutoCloseable {
                 prefetchesReplies ? specs : List.of());
         TaskDispatcher<ShardResult> dispatcher = new TaskDispatcher<>(
                 node,
+                planner::listBuilders,
                 /* allowsStealing= */ true,
                 (worker, index) -> services.shardBuilder.requestShard(
                         worker,
@@ -182,7 +190,7 @@ final class BuildRun implements AutoCloseable {
                         tree,
                         plan,
                         index,
-                        advisor.createHints(worker, index),
+                        advisor.createHints(worker, index).withSlowWorkers(namesSlowWorkers ? slowWorkers.get() : null),
                         previousShards.findParent(index),
                         null),
                 (index, result) -> {
@@ -197,9 +205,13 @@ final class BuildRun implements AutoCloseable {
         dispatcher.runSpecs(specs, () -> {
             checkActive();
             pass.monitorLosses();
+            slowWorkers.set(slowWorkerSelector.apply(dispatcher.listLaggards()));
             pass.monitorBacklogs(dispatcher::listBackloggedHolders);
             shards.replaceTimedOutReplicas();
         });
+        if (specs.size() == tasks.size()) {
+            planner.recordThroughputs(plan, builders, dispatcher.getThroughputSamples());
+        }
         shards.awaitRestorations();
     }
 

@@ -24,6 +24,7 @@ import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.cluster.storage.PatchTransfer;
+import org.gngtree.core.shuffle.WorkerShares;
 
 /** The build components of a node. Every node has them: workers serve their requests, and the leader sends them. */
 public final class BuildServices {
@@ -43,6 +44,7 @@ public final class BuildServices {
     final ShardBuilder shardBuilder;
     final BuildRecorder recorder;
     final BuildProfiler profiler;
+    final WorkerShares workerShares = new WorkerShares();
     private final List<SourcePlanner> sourcePlanners = new CopyOnWriteArrayList<>();
 
     public BuildServices(

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -46,6 +47,13 @@ public record BuildSources(BuildKey version, Blob manifest, List<String> holders
                 .filter(shardIndex -> !lostShards.get(shardIndex) && isSelected.test(holders.get(shardIndex)))
                 .boxed()
                 .toList();
+    }
+
+    /** Returns the workers that had row files, of which the latest generation reads none. */
+    public Set<String> listReplacedHolders() {
+        Set<String> replaced = new HashSet<>(holders);
+        listUsedShards(_ -> true).forEach(shardIndex -> replaced.remove(holders.get(shardIndex)));
+        return replaced;
     }
 
     /** Records the sources of a running build. A later leader keeps the first choice. */

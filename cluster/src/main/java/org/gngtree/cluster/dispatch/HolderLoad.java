@@ -13,22 +13,26 @@ final class HolderLoad {
 
     boolean hasBeenSource;
 
-    /** Whether the holder would end far later than most, or among the first half. Neither holds until that can be told. */
+    /** Whether the holder would end after the median one even if its running tasks ended now. */
     boolean isLate;
-
-    boolean isEarly;
 
     /** By how much the holder would end after the median one despite exports, in multiples of the elapsed time. It is 0 until that can be told. */
     double backlog;
 
     int exportCount;
     int queuedCount;
+    long queuedWeight;
     private double remainingWeight;
     private double finishedWork;
 
     void addTask(Task task) {
         remainingWeight += (double) task.weight;
-        queuedCount++;
+        countQueuedTask(task, 1);
+    }
+
+    void countQueuedTask(Task task, int difference) {
+        queuedCount += difference;
+        queuedWeight += difference * task.weight;
     }
 
     void finishTask(Task task, boolean wasExported) {

@@ -29,6 +29,10 @@ final class Task {
         return spec.isCostlyToMove() && (holder == null || !holder.load.isReplaced());
     }
 
+    boolean readsFromHolder() {
+        return holder != null && holder.load.isSource;
+    }
+
     /** Returns whether an attempt on {@code worker} would be an export; see {@link HolderLoad}. */
     boolean isExportedTo(WorkerState worker) {
         return holder != null && !holder.equals(worker);

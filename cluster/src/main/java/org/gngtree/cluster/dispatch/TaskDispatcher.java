@@ -24,6 +24,7 @@ import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.StragglerMonitor;
 import org.gngtree.cluster.runtime.Mailbox;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.core.shuffle.WorkerShares;
 
 /**
  * Runs idempotent tasks on the workers that can execute them, with retries and speculation.
@@ -80,7 +81,6 @@ public final class TaskDispatcher<R> {
 
     private HedgePolicy speculation = SPECULATION;
     private double maxWeightRatio = DEFAULT_MAX_WEIGHT_RATIO;
-    private double meanTaskWeight;
     private long totalStartedWeight;
     private int unfinishedCount;
     private long runNanoTime;
@@ -171,6 +171,18 @@ public final class TaskDispatcher<R> {
                 .toList();
     }
 
+    /** Returns the workers whose preferred tasks would end far later than those of most, from the latest down. Call it from {@code checkActive}. */
+    public List<String> listLaggards() {
+        return queues.listLaggards();
+    }
+
+    /** Returns by worker the weight of the tasks that it has finished, including the costs of their moves, and the time for which it had any. */
+    public Map<String, WorkerShares.Sample> getThroughputSamples() {
+        Map<String, WorkerShares.Sample> samples = new LinkedHashMap<>();
+        queues.getWorkers().forEach(worker -> samples.put(worker.name, worker.progress.toSample()));
+        return samples;
+    }
+
     /** Runs tasks of equal weight on any worker. */
     public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
         runSpecs(
@@ -190,7 +202,6 @@ public final class TaskDispatcher<R> {
         }
         refreshWorkers();
         queues.addTasks(specs.stream().map(Task::new).toList(), maxWeightRatio);
-        meanTaskWeight = specs.stream().mapToLong(TaskSpec::weight).average().orElseThrow();
         unfinishedCount = specs.size();
         runNanoTime = scheduler.getNanoTime();
         fillAllSlots();
@@ -198,7 +209,7 @@ public final class TaskDispatcher<R> {
         mailbox.runUntil(() -> unfinishedCount == 0, TICK_INTERVAL, () -> {
             checkActive.run();
             refreshWorkers();
-            queues.predictEnds(meanTaskWeight);
+            queues.predictEnds(runNanoTime, scheduler.getNanoTime());
             fillAllSlots();
             speculateOnStragglers();
         });
@@ -353,9 +364,7 @@ public final class TaskDispatcher<R> {
                 .filter(worker -> hasFreeSlot(worker)
                         && task.spec.isAllowedOn(worker.name)
                         && !task.triedWorkers.contains(worker.name))
-                // A replaced holder is often a straggler.
-                .min(Comparator.<WorkerState, Boolean>comparing(worker -> worker.load.isReplaced())
-                        .thenComparingInt(worker -> worker.runningAttemptCount)
+                .min(Comparator.<WorkerState>comparingInt(worker -> worker.runningAttemptCount)
                         .thenComparingLong(worker -> worker.startedWeight));
         target.ifPresent(worker -> startAttempt(worker, task));
         return target.isPresent();
@@ -363,35 +372,29 @@ public final class TaskDispatcher<R> {
 
     /** Returns how much longer than a mean task {@code task} may take. Small tasks are bound by latency, not by weight. */
     private double getRelativeSize(Task task) {
-        return Math.max(1, task.weight / meanTaskWeight);
+        return Math.max(1, task.weight / queues.getMeanTaskWeight());
     }
 
     private void startAttempt(WorkerState worker, Task task) {
-        long startNanoTime = scheduler.getNanoTime();
-        worker.runningAttemptCount++;
-        worker.startedWeight += task.weight;
+        Attempt attempt = Attempt.start(task, worker, scheduler.getNanoTime());
         totalStartedWeight += task.weight;
-        countExport(worker, task, 1);
         task.runningAttemptCount++;
-        task.lastStartNanoTime = startNanoTime;
+        task.lastStartNanoTime = attempt.startNanoTime();
         task.triedWorkers.add(worker.name);
         runningTasks.add(task);
         mailbox.startCall(
                 () -> call.apply(worker.name, task.spec.index()),
-                result -> handleSuccess(worker, task, result, scheduler.getNanoTime() - startNanoTime),
-                error -> handleFailure(worker, task, error));
-    }
-
-    private static void countExport(WorkerState worker, Task task, int difference) {
-        if (task.holder != null && task.isExportedTo(worker)) {
-            task.holder.load.exportCount += difference;
-            worker.importCount += difference;
-        }
+                result -> {
+                    attempt.end(/* hasSucceeded= */ true, scheduler.getNanoTime());
+                    handleSuccess(worker, task, result, scheduler.getNanoTime() - attempt.startNanoTime());
+                },
+                error -> {
+                    attempt.end(/* hasSucceeded= */ false, scheduler.getNanoTime());
+                    handleFailure(worker, task, error);
+                });
     }
 
     private void handleSuccess(WorkerState worker, Task task, R result, long elapsedNanos) {
-        worker.runningAttemptCount--;
-        countExport(worker, task, -1);
         if (runningTasks.remove(task)) {
             if (task.holder != null) {
                 task.holder.load.finishTask(task, task.isExportedTo(worker));
@@ -409,8 +412,6 @@ public final class TaskDispatcher<R> {
     }
 
     private void handleFailure(WorkerState worker, Task task, ApiException error) {
-        worker.runningAttemptCount--;
-        countExport(worker, task, -1);
         worker.failureNanoTime = scheduler.getNanoTime();
         queues.orphanQueue(worker.name);
         // A refusal by a full worker says nothing about the task, which the last worker with space may still accept.

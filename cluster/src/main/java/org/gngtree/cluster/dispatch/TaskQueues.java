@@ -1,5 +1,6 @@
 package org.gngtree.cluster.dispatch;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,14 +15,15 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import org.gngtree.core.shuffle.MoveCosts;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which queued task a worker starts next: one from its own queue, else an orphan that another worker has lost,
- * else one that it steals. A worker that will end early first relieves a holder that will end late. Not thread-safe.
+ * else one that it steals. It takes a task from the holder of the input only if that is predicted to end the work sooner. Not thread-safe.
  */
 final class TaskQueues {
-    /** A holder counts as late above this multiple of the median predicted end. Stealing at the end suffices below it. */
+    /** A holder can be backlogged above this multiple of the median predicted end. */
     private static final double LATE_END_RATIO = 1.4;
 
     /** No end is predicted before the median holder has finished this many mean tasks. */
@@ -41,6 +43,11 @@ final class TaskQueues {
      */
     private static final double BACKLOG_ERROR_FACTOR = 3.5;
 
+    /** A laggard would end after this multiple of the median end, and over {@link #MIN_LAGGARD_DELAY} after it. */
+    private static final double LAGGARD_END_RATIO = 1.3;
+
+    private static final Duration MIN_LAGGARD_DELAY = Duration.ofSeconds(2);
+
     private final boolean allowsStealing;
     private final Map<String, WorkerState> workers = new TreeMap<>();
     private final Deque<Task> orphanedTasks = new ArrayDeque<>();
@@ -49,7 +56,12 @@ final class TaskQueues {
     /** The available workers share it equally, so the limit of each rises when one is lost. */
     private double maxTotalWeight;
 
+    /** From the latest down. */
     private List<WorkerState> lateHolders = List.of();
+
+    private double medianRemainingNanos;
+    private long elapsedNanos;
+    private double meanTaskWeight;
     private int queuedCount;
     private boolean hasUnrestrictedTasks;
 
@@ -78,34 +90,72 @@ final class TaskQueues {
         }
     }
 
-    /** Finds the holders that will end early or late. */
-    void predictEnds(double meanTaskWeight) {
+    /** Finds the holders that will end late. The tasks were added at {@code startNanoTime}. */
+    void predictEnds(long startNanoTime, long nanoTime) {
+        elapsedNanos = nanoTime - startNanoTime;
+        workers.values().forEach(worker -> worker.progress.advanceTo(nanoTime));
         List<WorkerState> sources =
                 workers.values().stream().filter(worker -> worker.load.isSource).toList();
-        double finishedTaskCount =
-                sources.isEmpty() ? 0 : computeMedian(sources, HolderLoad::getFinishedWork) / meanTaskWeight;
+        if (!sources.isEmpty()) {
+            medianRemainingNanos =
+                    computeMedian(sources, worker -> worker.progress.predictNanos(worker.load.queuedWeight, 0));
+            predictBacklogs(sources);
+        }
+        workers.values()
+                .forEach(worker ->
+                        worker.load.isLate = worker.load.isSource && predictMinNanos(worker) > medianRemainingNanos);
+        lateHolders = sources.stream()
+                .filter(worker -> worker.load.isLate)
+                .sorted(Comparator.comparingDouble(this::predictMinNanos).reversed())
+                .toList();
+    }
+
+    /** Returns the workers that would probably delay the end, from the latest down, as of the last {@link #predictEnds}. */
+    List<String> listLaggards() {
+        double medianEndNanos = computeMedian(List.copyOf(workers.values()), this::predictEndNanos);
+        double maxEndNanos = Math.max(LAGGARD_END_RATIO * medianEndNanos, medianEndNanos + MIN_LAGGARD_DELAY.toNanos());
+        return workers.values().stream()
+                .filter(worker -> predictEndNanos(worker) > maxEndNanos)
+                .sorted(Comparator.comparingDouble(this::predictEndNanos).reversed())
+                .map(worker -> worker.name)
+                .toList();
+    }
+
+    /** Extrapolates the progress of {@code worker} since the start. The prior damps the noise of its first tasks. */
+    private double predictEndNanos(WorkerState worker) {
+        double priorWork = PRIOR_TASK_COUNT * meanTaskWeight;
+        return elapsedNanos
+                * (worker.progress.getStartedWork() + worker.load.queuedWeight + priorWork)
+                / (worker.progress.estimateDoneWork() + priorWork);
+    }
+
+    /** Returns the time that the queued tasks of {@code holder} would take if its running ones ended now. Tasks end in bursts, so that is possible. */
+    private double predictMinNanos(WorkerState holder) {
+        return holder.load.queuedWeight * computeMinNanosPerWork(holder);
+    }
+
+    private double computeMinNanosPerWork(WorkerState holder) {
+        return elapsedNanos / Math.max(meanTaskWeight, holder.progress.getStartedWork());
+    }
+
+    private void predictBacklogs(List<WorkerState> sources) {
+        double finishedTaskCount = computeMedian(sources, worker -> worker.load.getFinishedWork()) / meanTaskWeight;
         if (finishedTaskCount < MIN_FINISHED_TASK_COUNT) {
             return;
         }
         double backlogError = BACKLOG_ERROR_FACTOR / Math.sqrt(finishedTaskCount);
-        ToDoubleFunction<HolderLoad> predictor = load -> load.predictEnd(PRIOR_TASK_COUNT * meanTaskWeight);
+        ToDoubleFunction<WorkerState> predictor = worker -> worker.load.predictEnd(PRIOR_TASK_COUNT * meanTaskWeight);
         double medianEnd = computeMedian(sources, predictor);
         for (WorkerState worker : workers.values()) {
-            double end = predictor.applyAsDouble(worker.load);
-            worker.load.isLate = worker.load.isSource && end > LATE_END_RATIO * medianEnd;
+            double end = predictor.applyAsDouble(worker);
+            boolean isLate = worker.load.isSource && end > LATE_END_RATIO * medianEnd;
             double backlog = RELIEVED_FRACTION * (end - 1) - (medianEnd - 1);
-            worker.load.backlog =
-                    worker.load.isLate && medianEnd <= MAX_BACKLOG_MEDIAN_END && backlog > backlogError ? backlog : 0;
-            worker.load.isEarly = end <= medianEnd;
+            worker.load.backlog = isLate && medianEnd <= MAX_BACKLOG_MEDIAN_END && backlog > backlogError ? backlog : 0;
         }
-        lateHolders = sources.stream().filter(worker -> worker.load.isLate).toList();
     }
 
-    private static double computeMedian(List<WorkerState> holders, ToDoubleFunction<HolderLoad> property) {
-        return holders.stream()
-                .mapToDouble(holder -> property.applyAsDouble(holder.load))
-                .sorted()
-                .toArray()[(holders.size() - 1) / 2];
+    private static double computeMedian(List<WorkerState> holders, ToDoubleFunction<WorkerState> property) {
+        return holders.stream().mapToDouble(property).sorted().toArray()[(holders.size() - 1) / 2];
     }
 
     /** Queues the tasks from the heaviest down, each on its preferred worker, or else on the allowed one with the least weight so far. Call it once. */
@@ -134,6 +184,11 @@ final class TaskQueues {
         maxTotalWeight =
                 maxWeightRatio * tasks.stream().mapToLong(task -> task.weight).sum();
         queuedCount = tasks.size();
+        meanTaskWeight = tasks.stream().mapToLong(task -> task.weight).average().orElseThrow();
+    }
+
+    double getMeanTaskWeight() {
+        return meanTaskWeight;
     }
 
     /** Records whose queues a worker must search for tasks that only some workers can run. */
@@ -181,7 +236,7 @@ final class TaskQueues {
 
     @Nullable
     Task pollTask(WorkerState worker) {
-        Task task = allowsStealing && worker.load.isEarly && worker.importCount == 0 ? relieveLateHolder(worker) : null;
+        Task task = allowsStealing && worker.importCount == 0 ? relieveLateHolder(worker) : null;
         if (task == null) {
             task = worker.queue.isEmpty() ? pollOrphan(worker) : worker.queue.poll();
         }
@@ -197,17 +252,19 @@ final class TaskQueues {
     private void countQueuedTask(Task task, int difference) {
         queuedCount += difference;
         if (task.holder != null) {
-            task.holder.load.queuedCount += difference;
+            task.holder.load.countQueuedTask(task, difference);
         }
     }
 
     /** A holder sends its input faster than it processes it, but not so fast that this could wait until the others are idle. */
     private @Nullable Task relieveLateHolder(WorkerState worker) {
         for (WorkerState holder : lateHolders) {
-            if (holder.load.queuedCount > 0 && holder.canExport()) {
+            if (holder.load.queuedCount > 0 && holder.canExport() && !holder.equals(worker)) {
                 Deque<Task> queue = holder.queue.isEmpty() ? orphanedTasks : holder.queue;
                 for (Task task : queue) {
-                    if (holder.equals(task.holder) && task.triedWorkers.isEmpty() && isWithinLimit(worker, task)) {
+                    if (holder.equals(task.holder)
+                            && task.triedWorkers.isEmpty()
+                            && isWorthImporting(worker, task, holder)) {
                         queue.remove(task);
                         return task;
                     }
@@ -217,13 +274,32 @@ final class TaskQueues {
         return null;
     }
 
+    /** Returns whether {@code holder} would end later than both the median worker and {@code worker} with the import of {@code task}. */
+    private boolean isWorthImporting(WorkerState worker, Task task, WorkerState holder) {
+        double defaultNanosPerWork = computeMinNanosPerWork(holder);
+        double ownNanos = worker.progress.predictNanos(worker.load.queuedWeight, defaultNanosPerWork);
+        double totalNanos = worker.progress.predictNanos(
+                worker.load.queuedWeight + MoveCosts.IMPORT_COST * task.weight, defaultNanosPerWork);
+        return totalNanos + Math.max(0, medianRemainingNanos - ownNanos) < predictMinNanos(holder)
+                && isWithinLimit(worker, task);
+    }
+
     private WorkerState getWorker(String name) {
         return Objects.requireNonNull(workers.get(name));
     }
 
+    /** Several workers can lose their queues to one fault, and must not exchange their inputs afterwards. */
     private @Nullable Task pollOrphan(WorkerState worker) {
+        Task ownTask = worker.load.isSource ? pollOrphan(worker, task -> worker.equals(task.holder)) : null;
+        return ownTask != null ? ownTask : pollOrphan(worker, _ -> true);
+    }
+
+    private @Nullable Task pollOrphan(WorkerState worker, Predicate<Task> filter) {
         for (Iterator<Task> iterator = orphanedTasks.iterator(); iterator.hasNext(); ) {
             Task task = iterator.next();
+            if (!filter.test(task)) {
+                continue;
+            }
             boolean isUntried = !task.triedWorkers.contains(worker.name) || task.hasExhausted(availableWorkers);
             // The limit does not apply once only orphans are left, so that a task always finds a worker.
             if (isUntried
@@ -240,11 +316,16 @@ final class TaskQueues {
     /**
      * Takes the heaviest task within the limit from the longest queue, so that a slow worker ends with its lightest tasks. A task gains from its
      * preferred worker, so only a worker that can start it at once takes it. The last one of a queue starts next, and is not worth moving its input.
+     * A task that reads from its holder is left to {@link #relieveLateHolder}.
      */
     private @Nullable Task stealTask(WorkerState worker) {
         Comparator<WorkerState> byLength = Comparator.comparingInt(other -> other.queue.size());
         List<WorkerState> victims = hasUnrestrictedTasks
-                ? workers.values().stream().filter(WorkerState::canExport).max(byLength).stream()
+                ? workers.values().stream()
+                        .filter(other -> !other.queue.isEmpty()
+                                && !other.queue.getFirst().readsFromHolder())
+                        .max(byLength)
+                        .stream()
                         .toList()
                 : worker.victims.stream().sorted(byLength.reversed()).toList();
         boolean canStart = worker.runningAttemptCount < worker.slotCount;

@@ -16,6 +16,7 @@ final class WorkerState {
     final Set<WorkerState> victims = new LinkedHashSet<>();
 
     final HolderLoad load = new HolderLoad();
+    final WorkerProgress progress = new WorkerProgress();
 
     long startedWeight;
     boolean isAvailable;

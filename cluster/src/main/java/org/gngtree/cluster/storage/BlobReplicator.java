@@ -33,6 +33,7 @@ public final class BlobReplicator {
     private final NodeContext node;
     private final BlobTransfer transfer;
     private final AtomicInteger sequenceNumber = new AtomicInteger();
+    private final AtomicInteger indexSequenceNumber = new AtomicInteger();
     private volatile @Nullable Placements cachedPlacements;
 
     public BlobReplicator(NodeContext node, BlobTransfer transfer) {
@@ -92,12 +93,18 @@ public final class BlobReplicator {
         return new Replication(blob.withReplicas(local), local, Set.of(), copysetNumber, copier).run();
     }
 
-    /** Returns the number of this worker's copyset that shares most workers with {@code replicas}, or the next one if it is not among them. */
-    int chooseIndexCopyset(List<String> replicas) {
-        Placement placement = getPlacements(node.getCatalog()).indexPlacement();
-        return replicas.contains(node.getName())
-                ? placement.findSequenceNumber(node.getName(), replicas).orElseGet(sequenceNumber::getAndIncrement)
-                : sequenceNumber.getAndIncrement();
+    /**
+     * Returns the number of this worker's index copyset that shares most workers with {@code baseReplicas}, or the next one if it is not among them.
+     * It has none of {@code slowWorkers} if that is possible.
+     */
+    public int chooseIndexCopyset(List<String> baseReplicas, List<String> slowWorkers) {
+        return getPlacements(node.getCatalog())
+                .indexPlacement()
+                .findSequenceNumber(
+                        node.getName(),
+                        baseReplicas.contains(node.getName()) ? baseReplicas : List.of(),
+                        slowWorkers,
+                        indexSequenceNumber.getAndIncrement());
     }
 
     /** Adds replicas to {@code blob}, whose present replicas are intact, avoiding {@code excludedWorkers}. */

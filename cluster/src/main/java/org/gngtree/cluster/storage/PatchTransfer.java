@@ -48,9 +48,8 @@ public final class PatchTransfer {
         node.rpc().registerHandler(ASSEMBLE, this::handleRequest);
     }
 
-    /** Replicates the local {@code index} of {@code rowCount} rows, to the copyset of {@code base} if this worker belongs to it. */
-    public Blob replicateIndex(Blob index, long rowCount, Blob base) {
-        int copysetNumber = replicator.chooseIndexCopyset(base.replicas());
+    /** Replicates the local {@code index} of {@code rowCount} rows, to its copyset {@code copysetNumber}. */
+    public Blob replicateIndex(Blob index, long rowCount, Blob base, int copysetNumber) {
         long memoryBytes = PatchEncoder.estimateMemoryBytes(index.size(), rowCount, base.size());
         return tryEncodePatch(index, base, memoryBytes)
                 .map(bytes -> transfer.offerBytes(

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 /** Three workers with two slots hold the input of 20 equal tasks each. */
 class TaskQueuesTest {
     private static final List<String> NAMES = List.of("worker-0", "worker-1", "worker-2");
+    private static final long ELAPSED_NANOS = 10_000_000_000L;
 
     private final TaskQueues queues = new TaskQueues(/* allowsStealing= */ true);
 
@@ -41,6 +42,35 @@ class TaskQueuesTest {
     }
 
     @Test
+    void idleWorkerLeavesTheLastTasksToAHolderThatEndsThemSooner() {
+        finishOwnTasks(16, 20, 20);
+
+        assertThat(queues.pollTask(getWorker(1))).isNull();
+    }
+
+    @Test
+    void slowWorkerImportsNothingFromAFasterHolder() {
+        finishOwnTasks(3, 2, 12);
+
+        assertThat(pollHolder(1)).isEqualTo("worker-1");
+    }
+
+    @Test
+    void holdersTakeBackTheirOwnOrphans() {
+        queues.orphanQueue("worker-0");
+        queues.orphanQueue("worker-1");
+
+        assertThat(pollHolder(1)).isEqualTo("worker-1");
+    }
+
+    @Test
+    void onlyAWorkerThatIsFarBehindIsALaggard() {
+        finishOwnTasks(2, 6, 7);
+
+        assertThat(queues.listLaggards()).containsExactly("worker-0");
+    }
+
+    @Test
     void lateHolderThatIsAvoidedIsRelievedToo() {
         finishOwnTasks(2, 6, 6);
         setAvailableWorkers(NAMES.subList(1, 3));
@@ -56,14 +86,22 @@ class TaskQueuesTest {
         assertThat(getWorker(0).queue).hasSize(20);
     }
 
+    /** The workers take ten seconds for their elements of {@code taskCounts}, and then start three more. */
     private void finishOwnTasks(int... taskCounts) {
         for (int index = 0; index < taskCounts.length; index++) {
             WorkerState worker = getWorker(index);
             for (int count = 0; count < taskCounts[index]; count++) {
-                worker.load.finishTask(Objects.requireNonNull(queues.pollTask(worker)), false);
+                Attempt.start(
+                                Objects.requireNonNull(queues.pollTask(worker)),
+                                worker,
+                                count * ELAPSED_NANOS / taskCounts[index])
+                        .end(/* hasSucceeded= */ true, (count + 1) * ELAPSED_NANOS / taskCounts[index]);
+            }
+            for (int count = 0; count < 3 && !worker.queue.isEmpty(); count++) {
+                Attempt.start(Objects.requireNonNull(queues.pollTask(worker)), worker, ELAPSED_NANOS);
             }
         }
-        queues.predictEnds(1);
+        queues.predictEnds(0, ELAPSED_NANOS);
     }
 
     private String pollHolder(int workerIndex) {

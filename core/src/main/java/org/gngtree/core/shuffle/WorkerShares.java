@@ -1,23 +1,36 @@
 package org.gngtree.core.shuffle;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Weights each worker's share of a build's rows. The rows that a worker holds reflect its speed in earlier builds, so the weights are a moving
- * average of the speeds, and the noise of one measurement moves few rows. See journal/subtree-placement.md.
+ * Weights each worker's share of a build by a moving average of its throughput in wall time, which includes its queries, its replicas and the time
+ * that its host withholds. A new instance starts from the rows that the workers hold. See journal/speed-placement.md. Thread-safe.
  */
 public final class WorkerShares {
-    /** The exponent of the latest speed. The held rows have the rest, so that a constant speed leads to a proportional share. */
-    private static final double SPEED_EXPONENT = 0.25;
+    /** A host's load lasts for minutes, so a longer measurement is no more reliable. */
+    private static final double MAX_SAMPLE_SECONDS = 20;
 
-    /** Bound the imbalance of disks and queries. */
-    private static final double MIN_WEIGHT = 0.5;
+    /** The length of the moving average. */
+    private static final double MAX_AVERAGED_SECONDS = 3 * MAX_SAMPLE_SECONDS;
 
-    private static final double MAX_WEIGHT = 1.2;
+    /** The held rows count as a measurement of this length, so that a short one moves no rows. */
+    private static final double HELD_ROWS_SECONDS = 8;
+
+    /** Without measurements, the shares return from the held rows to even ones. */
+    private static final double HELD_ROWS_EXPONENT = 0.75;
 
     /** A worker with fewer rows in relation to the median is new or has lost files, which says nothing about its speed. */
     private static final double MIN_HELD_RATIO = 0.4;
+
+    /** A sample of the maximum length restarts the average if its logarithm differs by more. A shorter one must differ by more still. */
+    private static final double MAX_LOG_DEVIATION = 0.5;
+
+    /** Every worker keeps some rows, so that its recovery is measured. */
+    private static final double MIN_WEIGHT = 0.2;
 
     /** A worker may have this many shards more than the mean, within the following bounds of its load. */
     private static final double MAX_EXTRA_SHARD_COUNT = 2.4;
@@ -25,7 +38,7 @@ public final class WorkerShares {
     private static final double MIN_LOAD_LIMIT = 1.1;
     private static final double MAX_LOAD_LIMIT = 1.3;
 
-    private WorkerShares() {}
+    private final Map<String, Average> averagesByWorker = new HashMap<>();
 
     /**
      * Returns the multiple of the mean rows that a worker may build. The size of a shard follows from the heap, so a worker with many has little
@@ -35,30 +48,71 @@ public final class WorkerShares {
         return Math.clamp(1 + MAX_EXTRA_SHARD_COUNT / shardsPerWorker, MIN_LOAD_LIMIT, MAX_LOAD_LIMIT);
     }
 
+    /** Adds the samples of one phase by worker. Only their ratios count, so the unit of work may differ between calls. */
+    public synchronized void addSamples(Map<String, Sample> samplesByWorker) {
+        double median = computePositiveMedian(samplesByWorker.values().stream()
+                .filter(sample -> sample.seconds > 0)
+                .mapToDouble(sample -> sample.work / sample.seconds)
+                .toArray());
+        samplesByWorker.forEach((worker, sample) -> {
+            if (sample.seconds > 0 && median > 0) {
+                double ratio = Math.max(MIN_WEIGHT, sample.work / sample.seconds / median);
+                averagesByWorker.merge(
+                        worker,
+                        new Average(Math.log(ratio), Math.min(sample.seconds, MAX_SAMPLE_SECONDS)),
+                        (average, latest) -> average.isConsistentWith(latest) ? average.merge(latest) : latest);
+            }
+        });
+    }
+
+    /** Restarts the average of {@code worker}, which was too slow to get any work, at the minimum. */
+    public synchronized void markSlow(String worker) {
+        averagesByWorker.put(worker, new Average(Math.log(MIN_WEIGHT), MAX_SAMPLE_SECONDS));
+    }
+
     /**
-     * Returns the weights of a {@link SubtreePlacement}.
+     * Returns the weights of {@code workers} for a {@link SubtreePlacement}. That of a median worker is about 1.
      *
-     * @param speeds of each worker in this build's pass, or 0 if unknown
      * @param heldRowCounts the rows in each worker's row files
      * @param loadLimit see {@link #computeLoadLimit}
      */
-    public static double[] computeWeights(double[] speeds, double[] heldRowCounts, double loadLimit) {
-        double maxWeight = Math.min(MAX_WEIGHT, loadLimit / SubtreePlacement.MAX_LOAD_FACTOR);
-        double[] speedRatios = divideByMedian(speeds);
-        double[] heldRatios = divideByMedian(heldRowCounts);
-        return IntStream.range(0, speeds.length)
-                .mapToDouble(worker -> Math.pow(speedRatios[worker], SPEED_EXPONENT)
-                        * (heldRatios[worker] < MIN_HELD_RATIO ? 1 : Math.pow(heldRatios[worker], 1 - SPEED_EXPONENT)))
-                .map(weight -> Math.clamp(weight, MIN_WEIGHT, maxWeight))
+    public synchronized double[] computeWeights(List<String> workers, double[] heldRowCounts, double loadLimit) {
+        double medianRowCount = computePositiveMedian(heldRowCounts);
+        return IntStream.range(0, workers.size())
+                .mapToDouble(index -> {
+                    double heldRatio = medianRowCount > 0 ? heldRowCounts[index] / medianRowCount : 0;
+                    Average held = new Average(
+                            heldRatio < MIN_HELD_RATIO ? 0 : HELD_ROWS_EXPONENT * Math.log(heldRatio),
+                            HELD_ROWS_SECONDS);
+                    return held.merge(averagesByWorker.getOrDefault(workers.get(index), held)).logRatio;
+                })
+                .map(logRatio ->
+                        Math.clamp(Math.exp(logRatio), MIN_WEIGHT, loadLimit / SubtreePlacement.MAX_LOAD_FACTOR))
                 .toArray();
     }
 
-    /** Zeros do not count, and become 1. */
-    private static double[] divideByMedian(double[] values) {
+    /** Returns 0 if no value is positive. */
+    private static double computePositiveMedian(double[] values) {
         double[] sorted =
                 Arrays.stream(values).filter(value -> value > 0).sorted().toArray();
-        return Arrays.stream(values)
-                .map(value -> value > 0 ? value / sorted[sorted.length / 2] : 1)
-                .toArray();
+        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    }
+
+    /** The {@code work} that a worker has finished while it had tasks for {@code seconds}. */
+    public record Sample(double work, double seconds) {}
+
+    /** The mean logarithm of a worker's throughput in relation to the median, over {@code seconds}. */
+    private record Average(double logRatio, double seconds) {
+        boolean isConsistentWith(Average latest) {
+            return Math.abs(latest.logRatio - logRatio)
+                    < MAX_LOG_DEVIATION * Math.sqrt(MAX_SAMPLE_SECONDS / latest.seconds);
+        }
+
+        Average merge(Average other) {
+            double totalSeconds = seconds + other.seconds;
+            return new Average(
+                    (logRatio * seconds + other.logRatio * other.seconds) / totalSeconds,
+                    Math.min(totalSeconds, MAX_AVERAGED_SECONDS));
+        }
     }
 }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SubtreePlacementTest {
     private static final int WORKER_COUNT = 20;
+    private static final double LOAD_LIMIT = 1.3;
 
     private final long[] rowCounts = new Random(1).longs(2000, 1, 1000).toArray();
     private final long totalRowCount = Arrays.stream(rowCounts).sum();
@@ -18,7 +19,8 @@ class SubtreePlacementTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 8})
     void firstBuildGivesEachWorkerItsRegionsAndShare(int regionCount) {
-        int[] workers = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT)).placeSubtrees(regionCount);
+        int[] workers =
+                new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(regionCount);
 
         long boundaryCount = IntStream.range(1, workers.length)
                 .filter(index -> workers[index] != workers[index - 1])
@@ -30,29 +32,34 @@ class SubtreePlacementTest {
 
     @Test
     void subtreesStayWithMostOfTheirRows() {
-        int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT)).placeSubtrees(8);
+        int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(8);
 
         assertThat(placeAfter(previous, createWeights(WORKER_COUNT))).isEqualTo(previous);
     }
 
+    /** A received row costs twice a local one, so taking the whole share at once would make the new workers the last. */
     @Test
-    void newWorkerTakesLittleMoreThanItsShare() {
-        int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT)).placeSubtrees(1);
+    void newWorkersApproachTheirShareOverSomeNights() {
+        int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(1);
 
         int[] workers = placeAfter(previous, createWeights(WORKER_COUNT + 5));
+        assertThat(sumLoads(workers, WORKER_COUNT + 5)[WORKER_COUNT])
+                .isBetween(totalRowCount * 2 / 100, totalRowCount * 3 / 100);
+        int[] finalWorkers =
+                placeAfter(placeAfter(workers, createWeights(WORKER_COUNT + 5)), createWeights(WORKER_COUNT + 5));
 
         long movedRowCount = IntStream.range(0, workers.length)
-                .filter(index -> workers[index] != previous[index])
+                .filter(index -> finalWorkers[index] != previous[index])
                 .mapToLong(index -> rowCounts[index])
                 .sum();
         assertThat(movedRowCount).isLessThan(totalRowCount * 21 / 100);
-        assertThat(Arrays.stream(sumLoads(workers, WORKER_COUNT + 5)).max().orElseThrow())
-                .isLessThan(totalRowCount / (WORKER_COUNT + 5) * 104 / 100);
+        assertThat(Arrays.stream(sumLoads(finalWorkers, WORKER_COUNT + 5)).max().orElseThrow())
+                .isLessThan(totalRowCount / (WORKER_COUNT + 5) * 110 / 100);
     }
 
     @Test
     void slowerWorkerGivesRowsAway() {
-        int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT)).placeSubtrees(1);
+        int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(1);
         double[] weights = createWeights(WORKER_COUNT);
         weights[3] = 0.5;
 
@@ -61,70 +68,38 @@ class SubtreePlacementTest {
     }
 
     @Test
-    void sharesApproachTheSpeedsOverSomeNightsAndThenStay() {
-        double[] speeds = createWeights(WORKER_COUNT);
-        speeds[3] = 0.7;
-        int[] workers = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT)).placeSubtrees(1);
-        long evenShare = totalRowCount / WORKER_COUNT;
+    void slightlySlowerWorkerKeepsItsRows() {
+        int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(1);
+        double[] weights = createWeights(WORKER_COUNT);
+        weights[3] = 0.93;
 
-        workers = placeNight(workers, speeds);
-        assertThat(sumLoads(workers, WORKER_COUNT)[3]).isBetween(evenShare * 90 / 100, evenShare * 97 / 100);
-        for (int night = 0; night < 20; night++) {
-            workers = placeNight(workers, speeds);
-        }
-
-        assertThat(sumLoads(workers, WORKER_COUNT)[3]).isBetween(evenShare * 70 / 100, evenShare * 85 / 100);
-        assertThat(placeNight(workers, speeds)).isEqualTo(workers);
+        assertThat(placeAfter(previous, weights)).isEqualTo(previous);
     }
 
-    /** In a first build, faster workers steal shards. Returning their rows would load the slower workers twice. */
+    /** Each run adds a worker to the queries of that region. */
     @Test
-    void workersKeepTheRowsThatTheyStoleIfTheyAreStillFaster() {
-        double[] speeds = IntStream.range(0, WORKER_COUNT)
-                .mapToDouble(worker -> 0.85 + 0.015 * worker)
-                .toArray();
-        int[] previous = new SubtreePlacement(rowCounts, speeds).placeSubtrees(1);
+    void slowerWorkerGivesAwayRunsOfSubtrees() {
+        int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(1);
+        double[] weights = createWeights(WORKER_COUNT);
+        weights[3] = 0.5;
+        Arrays.fill(weights, 10, 15, 1.2);
 
-        assertThat(placeNight(previous, speeds)).isEqualTo(previous);
-    }
+        int[] workers = placeAfter(previous, weights);
 
-    @Test
-    void workerWithoutRowsOrSpeedGetsAnEvenShare() {
-        assertThat(WorkerShares.computeWeights(new double[] {4, 4, 0, 4}, new double[] {90, 90, 0, 10}, 1.3))
-                .containsOnly(1);
-    }
-
-    @Test
-    void workerWithManyShardsGetsAtMostATenthMoreRows() {
-        double[] speeds = {1, 1, 3};
-        double[] heldRowCounts = {100, 100, 130};
-
-        assertThat(WorkerShares.computeWeights(speeds, heldRowCounts, WorkerShares.computeLoadLimit(8))[2])
-                .isEqualTo(1.2);
-        assertThat(WorkerShares.computeWeights(speeds, heldRowCounts, WorkerShares.computeLoadLimit(30))[2])
-                .isBetween(1.05, 1.1);
+        assertThat(IntStream.range(1, workers.length)
+                        .filter(index -> previous[index] == 3 && workers[index] != workers[index - 1]))
+                .hasSizeLessThan(15);
     }
 
     @Test
     void moreWorkersThanSubtreesGetOneEach() {
-        assertThat(new SubtreePlacement(new long[] {5, 5, 5}, createWeights(7)).placeSubtrees(1))
+        assertThat(new SubtreePlacement(new long[] {5, 5, 5}, createWeights(7), LOAD_LIMIT).placeSubtrees(1))
                 .doesNotHaveDuplicates();
-    }
-
-    private int[] placeNight(int[] previous, double[] speeds) {
-        return placeAfter(
-                previous,
-                WorkerShares.computeWeights(
-                        speeds,
-                        Arrays.stream(sumLoads(previous, WORKER_COUNT))
-                                .asDoubleStream()
-                                .toArray(),
-                        1.3));
     }
 
     /** Each subtree has 80% of its rows on its previous worker, and 15% on the next one. */
     private int[] placeAfter(int[] previous, double[] weights) {
-        SubtreePlacement placement = new SubtreePlacement(rowCounts, weights);
+        SubtreePlacement placement = new SubtreePlacement(rowCounts, weights, LOAD_LIMIT);
         for (int subtree = 0; subtree < rowCounts.length; subtree++) {
             placement.addLocalRows(subtree, previous[subtree], Math.ceilDiv(rowCounts[subtree] * 80, 100));
             placement.addLocalRows(subtree, (previous[subtree] + 1) % WORKER_COUNT, rowCounts[subtree] * 15 / 100);

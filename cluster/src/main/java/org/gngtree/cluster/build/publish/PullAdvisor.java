@@ -36,6 +36,7 @@ public final class PullAdvisor {
                         .dropWhile(index -> index != shardIndex)
                         .limit(MAX_QUEUED_SHARD_COUNT)
                         .map(plan::getTreeNodeIds)
-                        .toList());
+                        .toList(),
+                null);
     }
 }

@@ -228,11 +228,14 @@ final class ShardStorer implements AutoCloseable {
         Blob base = request.parent() == null || !mayShareCodes
                 ? null
                 : request.parent().index();
+        int copysetNumber = services.replicator.chooseIndexCopyset(
+                base == null ? List.of() : base.replicas(),
+                Objects.requireNonNullElse(request.hints().slowWorkers(), List.of()));
         return recordStep(
                 "Replicate",
                 () -> base == null
-                        ? services.replicator.replicateLocalBlob(index)
-                        : services.patches.replicateIndex(index, rowCount, base));
+                        ? services.replicator.replicateLocalBlob(index, copysetNumber)
+                        : services.patches.replicateIndex(index, rowCount, base, copysetNumber));
     }
 
     private <T> T recordStep(String step, Supplier<T> work) {

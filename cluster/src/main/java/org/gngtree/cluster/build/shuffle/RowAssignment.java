@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.storage.InputChecksum;
@@ -58,20 +59,33 @@ public final class RowAssignment {
 
     /** Counts the rows from row files, and those that the builders of {@code plan} lacked. {@code builders} is by shard index. */
     public Build.RowCounts countRows(ShardPlan plan, List<String> builders) {
-        Map<String, NodeStatistics> countsByWorker = new HashMap<>();
-        long movedRowCount = 0;
-        for (int shardIndex = 0; shardIndex < builders.size(); shardIndex++) {
-            NodeStatistics localCounts = countsByWorker.computeIfAbsent(builders.get(shardIndex), this::decodeCounts);
-            movedRowCount += plan.getRowCount(shardIndex)
-                    - Arrays.stream(plan.getTreeNodeIds(shardIndex))
-                            .mapToLong(localCounts::getRowCount)
-                            .sum();
-        }
+        long[] localCounts = countLocalRows(plan, builders);
+        long movedRowCount = IntStream.range(0, localCounts.length)
+                .mapToLong(shardIndex -> plan.getRowCount(shardIndex) - localCounts[shardIndex])
+                .sum();
         return new Build.RowCounts(
                 workers.values().stream()
                         .mapToLong(WorkerSummary::clusteredRowCount)
                         .sum(),
                 movedRowCount);
+    }
+
+    /** Returns by shard index the rows that its element of {@code builders} has in row files. */
+    long[] countLocalRows(ShardPlan plan, List<String> builders) {
+        Map<String, NodeStatistics> countsByWorker = new HashMap<>();
+        return IntStream.range(0, builders.size())
+                .mapToLong(shardIndex -> Arrays.stream(plan.getTreeNodeIds(shardIndex))
+                        .mapToLong(
+                                countsByWorker.computeIfAbsent(builders.get(shardIndex), this::decodeCounts)
+                                        ::getRowCount)
+                        .sum())
+                .toArray();
+    }
+
+    /** Returns the live rows in the row files of {@code worker}. */
+    long getClusteredRowCount(String worker) {
+        WorkerSummary summary = workers.get(worker);
+        return summary == null ? 0 : summary.clusteredRowCount();
     }
 
     RowAssignment merge(RowAssignment other) {

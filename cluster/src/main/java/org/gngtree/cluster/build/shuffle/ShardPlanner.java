@@ -1,44 +1,90 @@
 package org.gngtree.cluster.build.shuffle;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.workspace.BuildInput;
+import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.ShardLayout;
+import org.gngtree.cluster.dispatch.TaskSpec;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.shard.ShardAncestry;
 import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.shuffle.MoveCosts;
 import org.gngtree.core.shuffle.NodeStatistics;
 import org.gngtree.core.shuffle.SubtreePlacement;
 import org.gngtree.core.shuffle.WorkerShares;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
 
-/** Divides the subtrees of a build among the workers, and each worker's among shards. See journal/subtree-placement.md. */
+/**
+ * Divides the subtrees of a build among the workers, and each worker's among shards, by their speeds. See journal/subtree-placement.md
+ * and journal/speed-placement.md.
+ */
 public final class ShardPlanner {
     private static final int SCATTERED_REGION_COUNT = 8;
 
-    /** The pass measures a worker's speed only if it read for this long. */
-    private static final Duration MIN_MEASURED_DURATION = Duration.ofSeconds(1);
+    /** A worker with a lower weight gets no standby replicas, which would take most of its time. */
+    private static final double MIN_STANDBY_WEIGHT = 0.6;
 
-    private ShardPlanner() {}
+    /** Beyond the first, at most one in this many workers is spared replicas, since each moved replica is copied whole. */
+    private static final int WORKERS_PER_SPARED_WORKER = 10;
 
-    /** Returns the layout for the workers that accept tasks now, or throws if there are none. */
-    public static ShardLayout createLayout(
-            NodeContext node, BuildInput input, UpperTree tree, RowAssignment assignment, ShardAncestry ancestry) {
+    private final NodeContext node;
+    private final WorkerShares shares;
+    private final BuildInput input;
+    private final RowAssignment assignment;
+    private final Supplier<@Nullable BuildSources> sourceSupplier;
+
+    /** {@code sourceSupplier} returns the latest sources of the build. */
+    public ShardPlanner(
+            NodeContext node,
+            WorkerShares shares,
+            BuildInput input,
+            RowAssignment assignment,
+            Supplier<@Nullable BuildSources> sourceSupplier) {
+        this.node = node;
+        this.shares = shares;
+        this.input = input;
+        this.assignment = assignment;
+        this.sourceSupplier = sourceSupplier;
+    }
+
+    /** Returns the workers that should build shards now. A live holder is replaced for being slow, unless that has happened to most. */
+    public List<String> listBuilders() {
         List<String> workers = node.peers().listTargetWorkers();
+        BuildSources sources = sourceSupplier.get();
+        Set<String> replacedHolders = sources == null ? Set.of() : sources.listReplacedHolders();
+        List<String> timelyWorkers = workers.stream()
+                .filter(worker -> !replacedHolders.contains(worker))
+                .toList();
+        return timelyWorkers.size() >= Math.max(Catalog.MAX_REPLICA_COUNT, workers.size() / 2 + 1)
+                ? timelyWorkers
+                : workers;
+    }
+
+    /** Returns the layout for the current {@link #listBuilders builders}, or throws if there are none. */
+    public ShardLayout createLayout(UpperTree tree, ShardAncestry ancestry) {
+        List<String> workers = listBuilders();
         if (workers.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
+        shares.addSamples(measurePass());
         int[] treeNodeIds = tree.getSubtreeNodeIds();
         int[] subtreeByNodeId = new int[tree.getTreeNodeCount()];
         IntStream.range(0, treeNodeIds.length).forEach(subtree -> subtreeByNodeId[treeNodeIds[subtree]] = subtree);
@@ -46,7 +92,8 @@ public final class ShardPlanner {
                 Arrays.stream(treeNodeIds)
                         .mapToLong(treeNodeId -> tree.getSpec(treeNodeId).rowCount())
                         .toArray(),
-                computeWeights(node.getCatalog(), workers, assignment, input.computeLoadLimit(workers.size())));
+                computeWeights(workers),
+                input.computeLoadLimit(workers.size()));
         for (int worker = 0; worker < workers.size(); worker++) {
             NodeStatistics counts = assignment.decodeCounts(workers.get(worker));
             for (int treeNodeId : counts.listTreeNodeIds()) {
@@ -66,23 +113,78 @@ public final class ShardPlanner {
         return ShardLayout.fromPlan(ShardPlan.fromShards(tree, shards), builders);
     }
 
-    private static double[] computeWeights(
-            Catalog catalog, List<String> workers, RowAssignment assignment, double loadLimit) {
-        double[] speeds = workers.stream()
-                .mapToDouble(worker -> measureSpeed(
-                        catalog.members().get(worker), assignment.getWorkers().get(worker)))
-                .toArray();
-        double[] heldRowCounts = workers.stream()
-                .map(worker -> assignment.getWorkers().get(worker))
-                .mapToDouble(summary -> summary == null ? 0 : summary.clusteredRowCount())
-                .toArray();
-        return WorkerShares.computeWeights(speeds, heldRowCounts, loadLimit);
+    /** Returns the task of each shard, weighted by its {@link MoveCosts cost} on its element of {@code builders}, which is empty without a layout. */
+    public List<TaskSpec> createTasks(ShardPlan plan, List<String> builders) {
+        long[] localCounts = Arrays.copyOf(assignment.countLocalRows(plan, builders), plan.getShardCount());
+        return IntStream.range(0, plan.getShardCount())
+                .mapToObj(index -> new TaskSpec(
+                        index,
+                        MoveCosts.computeBuildCost(plan.getRowCount(index), localCounts[index]),
+                        builders.isEmpty() ? null : builders.get(index),
+                        null))
+                .toList();
     }
 
-    /** Returns rows per nanosecond, or 0 if that is unknown. */
-    private static double measureSpeed(@Nullable Member member, @Nullable WorkerSummary summary) {
-        return member == null || summary == null || summary.readNanos() < MIN_MEASURED_DURATION.toNanos()
-                ? 0
-                : (double) summary.readRowCount() * member.taskSlotCount() / summary.readNanos();
+    /** Returns the function from the dispatcher's current laggards to the workers that should get no standby replica. */
+    public UnaryOperator<List<String>> createSlowWorkerSelector() {
+        recordExcludedWorkers();
+        List<String> workers = node.peers().listTargetWorkers();
+        double[] weights = computeWeights(workers);
+        List<String> slowWorkers = IntStream.range(0, weights.length)
+                .filter(index -> weights[index] < MIN_STANDBY_WEIGHT)
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> weights[index]))
+                .map(workers::get)
+                .toList();
+        return laggards -> Stream.concat(laggards.stream(), slowWorkers.stream())
+                .distinct()
+                .limit(Math.max(1, workers.size() / WORKERS_PER_SPARED_WORKER))
+                .toList();
+    }
+
+    /** Adds the dispatcher's {@code samples} of all shards to the shares of later builds, with the rows that each worker has sent as planned. */
+    public void recordThroughputs(ShardPlan plan, List<String> builders, Map<String, WorkerShares.Sample> samples) {
+        long[] localCounts = assignment.countLocalRows(plan, builders);
+        Map<String, Long> keptCounts = new HashMap<>();
+        IntStream.range(0, localCounts.length)
+                .forEach(index -> keptCounts.merge(builders.get(index), localCounts[index], Long::sum));
+        Map<String, WorkerShares.Sample> totals = new HashMap<>(samples);
+        totals.replaceAll((worker, sample) -> new WorkerShares.Sample(
+                sample.work()
+                        + MoveCosts.EXPORT_COST
+                                * (assignment.getClusteredRowCount(worker) - keptCounts.getOrDefault(worker, 0L)),
+                sample.seconds()));
+        shares.addSamples(totals);
+        recordExcludedWorkers();
+    }
+
+    /** They have no rows in the next build, which would otherwise take them for new workers. */
+    private void recordExcludedWorkers() {
+        Set<String> builders = Set.copyOf(listBuilders());
+        node.peers().listTargetWorkers().stream()
+                .filter(worker -> !builders.contains(worker))
+                .forEach(shares::markSlow);
+    }
+
+    private double[] computeWeights(List<String> workers) {
+        return shares.computeWeights(
+                workers,
+                workers.stream().mapToDouble(assignment::getClusteredRowCount).toArray(),
+                input.computeLoadLimit(workers.size()));
+    }
+
+    private Map<String, WorkerShares.Sample> measurePass() {
+        Map<String, Member> members = node.getCatalog().members();
+        Map<String, WorkerShares.Sample> samples = new HashMap<>();
+        assignment.getWorkers().forEach((worker, summary) -> {
+            Member member = members.get(worker);
+            if (member != null) {
+                samples.put(
+                        worker,
+                        new WorkerShares.Sample(
+                                (double) summary.readRowCount(), summary.readNanos() / 1e9 / member.taskSlotCount()));
+            }
+        });
+        return samples;
     }
 }
