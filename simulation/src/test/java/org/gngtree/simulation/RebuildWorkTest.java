@@ -34,7 +34,6 @@ class RebuildWorkTest {
 
     /** The workers are equal, and differ only in their row files and in the random durations of their tasks. */
     @Test
-    @ExpectedToFail("K753: a healthy holder that lags has its row files replaced by a scan of all chunks")
     void rebuildsWithoutAFaultReplaceNoRowFile() {
         RowFileScenario scenario = new RowFileScenario(2, 12);
         SimulatedCluster cluster = scenario.scripted.cluster;

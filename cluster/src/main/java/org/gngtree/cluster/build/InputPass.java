@@ -50,11 +50,11 @@ final class InputPass implements AutoCloseable {
 
     /** Starts the scan for the row files that have been replaced since the pass or the last call. */
     void monitorLosses() {
-        int generation = planner.findGeneration();
-        if (generation > seenGeneration) {
+        if (planner.findGeneration() > seenGeneration) {
+            int generation = planner.awaitGeneration();
             seenGeneration = generation;
-            services.shuffle.startScans(
-                    job.withSources(generation, leadership.getCatalog().revision()), levelCount);
+            services.shuffle.startScan(
+                    job.withSources(generation, leadership.getCatalog().revision()), levelCount, planner);
         }
     }
 
@@ -74,7 +74,7 @@ final class InputPass implements AutoCloseable {
 
     /** Returns whether builders may be waiting for the scan of the chunks, for which their duplicates would wait too. */
     boolean isReplacingRowFiles() {
-        return planner.isScanning();
+        return planner.hasScannedRecently();
     }
 
     /** Returns the result of a pass through {@code levels} in the latest generation. */
@@ -84,7 +84,7 @@ final class InputPass implements AutoCloseable {
             BuildJob sourcedJob =
                     job.withSources(generation, leadership.getCatalog().revision());
             try {
-                RowAssignment assignment = services.shuffle.assignRows(workspace, sourcedJob, levels);
+                RowAssignment assignment = services.shuffle.assignRows(workspace, sourcedJob, levels, planner);
                 boolean matchesInput = assignment
                         .getChecksum()
                         .matchesInput(leadership.getCatalog().getInput(job.key().id()));
@@ -92,6 +92,7 @@ final class InputPass implements AutoCloseable {
                         || !planner.replaceAllRowFiles(generation, "their rows differ from the imported ones")) {
                     seenGeneration = generation;
                     levelCount = levels.size();
+                    planner.finishPass();
                     return new Result(sourcedJob, assignment);
                 }
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the row files differ from the imported rows");

@@ -195,7 +195,8 @@ public final class RowBlock {
         rowCount += addedCount;
     }
 
-    private void ensureCapacity(int requiredRowCount) {
+    /** Grows the arrays, by at least half, if they have space for fewer than {@code requiredRowCount} rows. */
+    public void ensureCapacity(int requiredRowCount) {
         if (requiredRowCount > ids.length) {
             int capacity = Math.max(requiredRowCount, ids.length + ids.length / 2);
             if (payloads != null) {

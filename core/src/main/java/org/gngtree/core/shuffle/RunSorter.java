@@ -18,10 +18,12 @@ public final class RunSorter {
     private final NodeOrder order;
     private final NodeStatistics.Counter counter;
     private final RowBlock copiedRows;
+    private final int maxRowCount;
     private int[] copiedNodeIds = new int[0];
 
-    /** {@code buffer} is an empty block that receives the copied rows. */
-    public RunSorter(List<Level> levels, NodeOrder order, RowBlock buffer) {
+    /** {@code buffer} is an empty block that receives the copied rows. If they exceed it, it grows once, to {@code maxRowCount} rows. */
+    public RunSorter(List<Level> levels, NodeOrder order, RowBlock buffer, int maxRowCount) {
+        this.maxRowCount = maxRowCount;
         this.levels = levels;
         this.order = order;
         counter = new NodeStatistics.Counter(order.getTreeNodeCount());
@@ -42,6 +44,9 @@ public final class RunSorter {
                 ? RowGroups.createRange(0, block.getRowCount())
                 : inPlaceRows.addRows(assigned.treeNodeIds(), block.getRowCount());
         int firstRow = copiedRows.getRowCount();
+        if (firstRow + rows.length > copiedRows.getIds().length) {
+            copiedRows.ensureCapacity(maxRowCount);
+        }
         copiedRows.addRows(block, rows, 0, rows.length);
         if (copiedNodeIds.length < copiedRows.getRowCount()) {
             copiedNodeIds = Arrays.copyOf(copiedNodeIds, copiedRows.getIds().length);

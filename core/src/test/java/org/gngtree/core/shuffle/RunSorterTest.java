@@ -34,7 +34,7 @@ class RunSorterTest {
     void unclusteredRowsReachTheirSubtreesOnce(int subtreeRowLimit) throws IOException {
         UpperTree tree = TestIndex.build(rows, 4, subtreeRowLimit).manifest().getUpperTree();
         NodeOrder order = new NodeOrder(tree.getLevels());
-        RunSorter sorter = new RunSorter(tree.getLevels(), order, buffer);
+        RunSorter sorter = new RunSorter(tree.getLevels(), order, buffer, rows.getRowCount());
 
         addRows(sorter, rows, 0, 30_000, null);
         NodeStatistics first = NodeStatistics.fromBytes(sorter.finishPartition().toBytes());
@@ -68,7 +68,7 @@ class RunSorterTest {
         }
         RowBlock file = new RowBlock(DIMENSION, 0);
         file.addRows(rows, rowOrder, 0, rowOrder.length);
-        RunSorter sorter = new RunSorter(tree.getLevels(), new NodeOrder(tree.getLevels()), buffer);
+        RunSorter sorter = new RunSorter(tree.getLevels(), new NodeOrder(tree.getLevels()), buffer, rows.getRowCount());
         InPlaceRows.Builder builder = new InPlaceRows.Builder(tree.getTreeNodeCount());
 
         addRows(sorter, file, 0, file.getRowCount(), builder);

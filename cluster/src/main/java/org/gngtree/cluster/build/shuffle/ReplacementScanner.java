@@ -1,6 +1,8 @@
 package org.gngtree.cluster.build.shuffle;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.build.workspace.BuildJob;
@@ -10,7 +12,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 
 /**
- * Starts the scan for row files that are lost after the pass on all workers at once. A pull calls only some of them at a time, so scans on
+ * Starts the scan for lost row files on all workers at once. A pull calls only some of them at a time, so scans on
  * demand would run in several rounds.
  */
 final class ReplacementScanner {
@@ -18,31 +20,46 @@ final class ReplacementScanner {
             "build.start-scan", RpcMethod.Purpose.SHUFFLE, RpcMethod.LONG_TIMEOUT, Request.class, Boolean.class);
 
     private final NodeContext node;
-    private final RunStores stores;
+    private final BatchSorter sorter;
 
-    ReplacementScanner(NodeContext node, Workspaces workspaces, RunStores stores) {
+    ReplacementScanner(NodeContext node, Workspaces workspaces, BatchSorter sorter) {
         this.node = node;
-        this.stores = stores;
-        workspaces.registerHandler(START_SCAN, this::startLocalScan);
+        this.sorter = sorter;
+        workspaces.registerHandler(START_SCAN, this::runLocalScan);
     }
 
-    /** Does not wait for the replies, because a pull starts what a worker has missed. */
-    void startScans(BuildJob job, int levelCount) {
-        for (String worker : node.peers().listAvailableWorkers()) {
-            var _ = node.peers().startCall(worker, START_SCAN, new Request(job, levelCount));
+    /** The result completes once half of the workers have ended. A pull or the pass starts what a worker has missed, and hedges a late one. */
+    CompletableFuture<?> startScan(BuildJob job, int levelCount) {
+        List<String> workers = node.peers().listAvailableWorkers();
+        if (workers.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
         }
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
+        AtomicInteger endCount = new AtomicInteger();
+        for (String worker : workers) {
+            var _ = node.peers()
+                    .startCall(worker, START_SCAN, new Request(job, levelCount))
+                    .whenComplete((_, _) -> {
+                        if (2 * endCount.incrementAndGet() >= workers.size()) {
+                            end.complete(true);
+                        }
+                    });
+        }
+        return end;
     }
 
-    private boolean startLocalScan(Workspace workspace, Request request) {
+    /** Release 0.5.0 replies before the end. */
+    private boolean runLocalScan(Workspace workspace, Request request) {
         SourcePlan plan = workspace.getSources(request.job);
-        RunStore store = stores.getStore(workspace, request.job, request.levelCount);
         Function<Integer, List<String>> replicaOrder = workspace.getOwners().loadReplicaOrder(request.job);
-        for (int index : plan.listPartitionIndexes()) {
-            if (plan.getLossGeneration(index) == request.job.sourceGeneration()
-                    && replicaOrder.apply(index).indexOf(node.getName()) == 0) {
-                var _ = store.startPartition(request.job, index);
-            }
-        }
+        sorter.sortPartitions(
+                workspace,
+                request.job,
+                request.levelCount,
+                plan.listPartitionIndexes().stream()
+                        .filter(index -> plan.getLossGeneration(index) == request.job.sourceGeneration()
+                                && replicaOrder.apply(index).indexOf(node.getName()) == 0)
+                        .toList());
         return true;
     }
 

@@ -48,6 +48,11 @@ final class RunStore implements AutoCloseable {
         return order;
     }
 
+    /** Returns the duration of each read of a slice of a row file, also for runs that are not finished. */
+    List<Long> listSliceNanos() {
+        return writer.listSliceNanos();
+    }
+
     /** Starts one run for those of {@code partitions} that have none, and returns the run of each. */
     synchronized List<CompletableFuture<StoredRun>> startBatch(BuildJob job, List<Integer> partitions) {
         List<Integer> newPartitions =

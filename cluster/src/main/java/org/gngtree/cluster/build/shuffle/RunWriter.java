@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.source.PartitionReader;
@@ -32,6 +34,9 @@ final class RunWriter implements AutoCloseable {
     /** A pull reads whole segments, and pieces of a reply end between them. */
     private static final int MAX_SEGMENT_ROW_COUNT = 4096;
 
+    /** A night copies few rows of a row file or a replacement, so the buffer starts with its row count divided by this. */
+    private static final int SPARSE_BUFFER_DIVISOR = 4;
+
     private final NodeContext node;
     private final BlobStore store;
     private final Workspace workspace;
@@ -39,6 +44,7 @@ final class RunWriter implements AutoCloseable {
     private final NodeOrder order;
     private final RowBlockPool blockPool;
     private final MemoryBudget.Reservation heapReservation;
+    private final Queue<Long> sliceNanos = new ConcurrentLinkedQueue<>();
 
     /** This and the following fields are guarded by this writer. */
     private final List<SegmentFile> files = new ArrayList<>();
@@ -54,6 +60,10 @@ final class RunWriter implements AutoCloseable {
         this.order = order;
         blockPool = new RowBlockPool(workspace.getInput().dimension());
         heapReservation = node.memory().openReservation(MemoryPool.BUILD_CACHE);
+    }
+
+    List<Long> listSliceNanos() {
+        return List.copyOf(sliceNanos);
     }
 
     /** Reads each of {@code partitions} once, as soon as there is memory for their rows. */
@@ -72,19 +82,25 @@ final class RunWriter implements AutoCloseable {
                 BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension()) + payloadBytes;
         try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, sortBytes)) {
             job.checkActive(node.getCatalog());
-            RowBlock buffer = blockPool.acquireBlock(rowCount);
-            StoredRun run = sortPartitions(job, partitions, buffer);
+            boolean isSparse = partitions.stream().noneMatch(workspace.getSources(job)::isWholeChunkSlice);
+            RowBlock buffer = blockPool.acquireBlock(isSparse ? rowCount / SPARSE_BUFFER_DIVISOR : rowCount);
+            StoredRun run = sortPartitions(job, partitions, buffer, rowCount);
             blockPool.releaseBlock(buffer);
             return run;
         }
     }
 
-    private StoredRun sortPartitions(BuildJob job, List<Integer> partitions, RowBlock buffer) {
+    private StoredRun sortPartitions(BuildJob job, List<Integer> partitions, RowBlock buffer, int maxRowCount) {
         long startNanoTime = node.scheduler().getNanoTime();
-        RunSorter sorter = new RunSorter(levels, order, buffer);
+        RunSorter sorter = new RunSorter(levels, order, buffer, maxRowCount);
         SequencedMap<Integer, StoredRun.Member> members = new LinkedHashMap<>();
         List<byte[]> statistics = new ArrayList<>();
         for (int index : partitions) {
+            // A replaced holder is slow, and has better uses for its core.
+            if (workspace.getRowSources().hasLostRowFile(node.getCatalog(), job.sourceGeneration(), List.of(index))) {
+                throw workspace.getRowSources().createReplacementError();
+            }
+            long sliceNanoTime = node.scheduler().getNanoTime();
             InPlaceRows.Builder inPlaceRows = workspace.getSources(job).isClustered(index)
                     ? new InPlaceRows.Builder(order.getTreeNodeCount())
                     : null;
@@ -94,6 +110,7 @@ final class RunWriter implements AutoCloseable {
                     block -> sorter.addRows(block, inPlaceRows));
             if (inPlaceRows != null) {
                 reader.attachPayloads(inPlaceRows.listMovedRows(), buffer);
+                sliceNanos.add(node.scheduler().getNanoTime() - sliceNanoTime);
             }
             members.put(
                     index,
@@ -108,10 +125,9 @@ final class RunWriter implements AutoCloseable {
                 .runWork(Scheduler.WorkClass.BACKGROUND, () -> sorter.sortRows(computeMaxSegmentRowCount(buffer)));
         long byteCount = estimateBytes(buffer)
                 + statistics.stream().mapToLong(bytes -> bytes.length).sum();
-        boolean isClustered = partitions.stream().anyMatch(workspace.getSources(job)::isClustered);
         job.checkActive(node.getCatalog());
         SegmentFile.Index segments = storeSegments(
-                tryReserveHeap(byteCount, isClustered)
+                tryReserveHeap(byteCount, workspace.getSources(job).hasRowFiles())
                         ? new ScratchSpace.OnHeap(node.scheduler(), byteCount)
                         : new ScratchSpace.OnDisk(node.scheduler(), store, byteCount),
                 rows,
@@ -152,11 +168,11 @@ final class RunWriter implements AutoCloseable {
         }
     }
 
-    /** One core is slower than its disk, and needs its heap for shards, so it keeps only the few rows that leave a row file there. */
-    private synchronized boolean tryReserveHeap(long byteCount, boolean isClustered) {
+    /** One core is slower than its disk, and needs its heap for shards, so it keeps only the few copied rows of a rebuild there. */
+    private synchronized boolean tryReserveHeap(long byteCount, boolean hasRowFiles) {
         double fraction = node.scheduler().getCoreCount() > 1
                 ? MemoryPool.RESIDENT_ROW_FRACTION
-                : isClustered ? MemoryPool.SUBTREE_FRACTION : 0;
+                : hasRowFiles ? MemoryPool.SUBTREE_FRACTION : 0;
         boolean fits = !isClosed
                 && heapBytes + byteCount <= node.memory().getFractionBytes(fraction)
                 && heapReservation.tryResize(heapBytes + byteCount);

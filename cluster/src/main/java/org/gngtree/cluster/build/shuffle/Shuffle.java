@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.util.BitSet;
 import java.util.List;
+import org.gngtree.cluster.build.source.SourcePlanner;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.ReduceTree;
 import org.gngtree.cluster.build.workspace.Workspace;
@@ -19,13 +20,16 @@ public final class Shuffle {
     private final ReduceTree<Integer, RowAssignment> sorter;
     private final SubtreePuller puller;
     private final ReplacementScanner scanner;
+    private final RowFileSorter rowFileSorter;
 
     public Shuffle(NodeContext node, BlobStore store, Workspaces workspaces, BuildRecorder recorder) {
         this.node = node;
         RunStores stores = new RunStores(node, store);
         sorter = new ReduceTree<>(node, workspaces, recorder, new SortTask(node, stores));
         puller = new SubtreePuller(node, new SubtreeSource(node, workspaces, stores));
-        scanner = new ReplacementScanner(node, workspaces, stores);
+        BatchSorter batchSorter = new BatchSorter(node, stores, recorder);
+        scanner = new ReplacementScanner(node, workspaces, batchSorter);
+        rowFileSorter = new RowFileSorter(node, workspaces, batchSorter);
         PeerConnector connector = new PeerConnector(node);
         workspaces.addStartListener(_ -> connector.openConnections());
     }
@@ -34,21 +38,28 @@ public final class Shuffle {
      * Has the workers read all partitions of {@code job} once, and sort the rows by their node below {@code levels}. The leader remembers the
      * last result. No pull starts earlier, because hundreds of waiting calls delay the slowest sort; see journal/stragglers.md.
      */
-    public RowAssignment assignRows(Workspace workspace, BuildJob job, List<Level> levels) {
+    public RowAssignment assignRows(Workspace workspace, BuildJob job, List<Level> levels, SourcePlanner planner) {
         workspace.getValues().publishLevels(levels);
-        if (workspace.getSources(job).listPartitionIndexes().isEmpty()) {
-            return RowAssignment.EMPTY;
-        }
         Memoizer<PassKey, RowAssignment> results =
                 workspace.getStageState(Passes.class, () -> new Passes(new Memoizer<>())).results;
         PassKey key = new PassKey(levels.size(), job.sourceGeneration());
         results.removeKeys(other -> !other.equals(key));
-        return results.getValue(key, () -> sorter.reduceAll(workspace, job, levels.size()));
+        return results.getValue(key, () -> {
+            startScan(job, levels.size(), planner);
+            if (workspace.getSources(job).listPartitionIndexes().isEmpty()) {
+                return RowAssignment.EMPTY;
+            }
+            return sorter.reduceAll(
+                    workspace,
+                    job,
+                    levels.size(),
+                    () -> rowFileSorter.sortRowFiles(workspace, job, levels.size(), planner));
+        });
     }
 
-    /** Has the workers start to sort the replacements that the generation of {@code job} has added. */
-    public void startScans(BuildJob job, int levelCount) {
-        scanner.startScans(job, levelCount);
+    /** Has the workers start to sort the replacements that the generation of {@code job} has added, and tells {@code planner} the end. */
+    public void startScan(BuildJob job, int levelCount, SourcePlanner planner) {
+        planner.monitorScan(job.sourceGeneration(), () -> scanner.startScan(job, levelCount));
     }
 
     /**

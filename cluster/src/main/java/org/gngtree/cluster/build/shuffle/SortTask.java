@@ -20,6 +20,8 @@ import org.gngtree.core.shuffle.NodeStatistics;
 
 /** Assigns the rows through as many levels as its argument says, sorts them into runs, and returns their counts and checksums. */
 final class SortTask implements PartitionTask<Integer, RowAssignment> {
+    static final String NAME = "SortBySubtree";
+
     /** A run of row files has a few dozen subtrees with many rows. With a new seed, the further counts would not affect the placement. */
     private static final int MAX_REPORTED_NODE_COUNT = 256;
 
@@ -36,7 +38,7 @@ final class SortTask implements PartitionTask<Integer, RowAssignment> {
 
     @Override
     public String getName() {
-        return "SortBySubtree";
+        return NAME;
     }
 
     @Override

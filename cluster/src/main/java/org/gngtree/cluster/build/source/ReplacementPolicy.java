@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build.source;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -8,121 +9,190 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the live holders for which waiting costs more than a replacement of their row files: the wait is longer than the scan of the
- * chunks, and far longer than for other holders. A delay that many holders share has a cause that a scan would only worsen. See
- * journal/K400-replacement-cascade.md. Thread-safe.
+ * Selects the live holders that delay the build, compared with the median holder, by more than a scan of the chunks would. The delay of a
+ * holder that makes progress is predicted from that. The delay of a silent one is the time for which its callers have waited. See
+ * journal/holder-replacement.md. Thread-safe.
  */
 final class ReplacementPolicy {
-    /** Added to the duration of a scan, unless the holder is marked as slow. It exceeds a connection timeout and the start of the retry. */
+    /** Added to the duration of a scan. It exceeds a connection timeout and the start of the retry. */
     static final Duration MIN_DELAY = Duration.ofSeconds(8);
 
-    /** The usual delay is the one that a quarter of the holders have recently exceeded. */
-    private static final int HOLDERS_PER_OUTLIER = 4;
+    /** The time in which a holder sends rows to other builders, as a fraction of the time in which it builds them. */
+    private static final double EXPORT_COST = 0.5;
 
-    /** An outlier exceeds the usual delay by this factor or by the next duration. A scan is slow while many holders are late. */
-    private static final int OUTLIER_FACTOR = 8;
+    /** The duration of the phase {@code shards}, as a multiple of that of the pass. */
+    private static final double SHARDS_DURATION_RATIO = 5;
 
-    private static final Duration OUTLIER_MARGIN = Duration.ofMinutes(2);
-    private static final Duration MIN_RECENT_DURATION = Duration.ofMinutes(1);
+    /** A wait for a healthy holder can be this multiple of the usual one, or of the pass. */
+    private static final int WAIT_SPREAD = 4;
 
-    /** Beyond the duration of a scan plus these delays, a holder need not be an outlier. A partition can cut off a whole zone. */
-    private static final Duration MAX_FAILED_DELAY = Duration.ofSeconds(30);
-
-    private static final Duration MAX_LATE_DELAY = Duration.ofMinutes(10);
+    /** A partition makes the calls to most holders fail, so the usual wait excuses a failing one for at most this long. */
+    private static final Duration MAX_USUAL_FAILURE = Duration.ofSeconds(30);
 
     /** A wait that has not been reported again for this long has ended. */
     private static final Duration WAIT_EXPIRY = Duration.ofSeconds(8);
 
-    private final long scanNanos;
+    private final long estimatedScanNanos;
     private final Map<String, Map<String, ReportedWait>> waitsByHolderAndSender = new TreeMap<>();
-    private final Map<String, ReportedWait> longestWaitsByHolder = new TreeMap<>();
+    private final Map<String, Long> longestWaitsByHolder = new TreeMap<>();
+    private Set<String> backloggedHolders = Set.of();
+
+    /** The duration of the median holder's pass, or a lower bound while it runs. */
+    private long passNanos;
+
+    private long scanNanos;
     private @Nullable Long scanEndNanoTime;
 
-    ReplacementPolicy(Duration scanDuration) {
-        scanNanos = scanDuration.toNanos();
+    ReplacementPolicy(Duration estimatedScanDuration) {
+        estimatedScanNanos = estimatedScanDuration.toNanos();
     }
 
     synchronized void addWaits(String sender, List<HolderReport.Wait> waits, long nanoTime) {
         for (HolderReport.Wait wait : waits) {
-            ReportedWait reported = new ReportedWait(wait.delayNanos(), wait.hasFailed(), nanoTime);
+            // The last scan may have caused any delay before its end.
+            long delayNanos = Math.min(wait.delayNanos(), measureNanosSinceScan(nanoTime));
             Map<String, ReportedWait> bySender =
                     waitsByHolderAndSender.computeIfAbsent(wait.holder(), _ -> new TreeMap<>());
             bySender.values().removeIf(old -> old.hasExpired(nanoTime));
-            bySender.put(sender, reported);
+            bySender.put(sender, new ReportedWait(delayNanos, wait.hasFailed(), nanoTime));
             // Hundreds of callers can wait for a holder, and only the two longest waits count.
             if (bySender.size() > 2) {
                 bySender.values()
                         .remove(Collections.min(bySender.values(), Comparator.comparingLong(ReportedWait::delayNanos)));
             }
-            longestWaitsByHolder.merge(
-                    wait.holder(),
-                    reported,
-                    (old, _) -> old.delayNanos > reported.delayNanos && old.isRecent(nanoTime) ? old : reported);
+            longestWaitsByHolder.merge(wait.holder(), delayNanos, Math::max);
         }
     }
 
-    synchronized void recordReplacement(long nanoTime) {
-        scanEndNanoTime = nanoTime + scanNanos;
+    /**
+     * Records the progress of the pass, which {@code holderCount} holders have run for {@code elapsed}. A holder that is slow in it must later build or send its rows
+     * too. Returns whether one should be replaced.
+     */
+    synchronized boolean recordPassProgress(
+            Map<String, HolderProgress> progressByHolder, int holderCount, Duration elapsed) {
+        List<HolderProgress> finished = progressByHolder.values().stream()
+                .filter(HolderProgress::hasFinished)
+                .toList();
+        if (finished.isEmpty() || 2 * finished.size() < holderCount) {
+            passNanos = elapsed.toNanos();
+            return false;
+        }
+        passNanos = (long) computeMedian(
+                finished.stream().mapToDouble(HolderProgress::elapsedNanos), holderCount, Double.MAX_VALUE);
+        double usualReadNanos =
+                computeMedian(finished.stream().mapToDouble(HolderProgress::readNanos), holderCount, Double.MAX_VALUE);
+        // The cores are idle from now on, and a scan reads as many rows as the pass. An earlier scan has slowed the
+        // unfinished holders.
+        double usualNanos = (double) passNanos + scanNanos;
+        backloggedHolders = new TreeSet<>();
+        progressByHolder.forEach((holder, progress) -> {
+            double nanos = usualReadNanos == 0 ? 0 : passNanos * (progress.readNanos() / usualReadNanos);
+            double passDelayNanos = nanos * (progress.sliceCount() - progress.finishedCount()) / progress.sliceCount();
+            double shardDelayNanos = SHARDS_DURATION_RATIO * Math.max(0, EXPORT_COST * nanos - usualNanos);
+            if (!progress.hasFinished() && passDelayNanos + shardDelayNanos > usualNanos + MIN_DELAY.toNanos()) {
+                backloggedHolders.add(holder);
+            }
+        });
+        return !backloggedHolders.isEmpty();
     }
 
-    /** Returns the time since the expected end of the last scan, which is negative during it. */
+    /** Records the holders whose shards are predicted to end too late, and returns whether there is one. */
+    synchronized boolean recordBacklogs(Function<Duration, List<String>> holdersByMinDelay) {
+        backloggedHolders = Set.copyOf(holdersByMinDelay.apply(MIN_DELAY.plusNanos(computeCostNanos())));
+        return !backloggedHolders.isEmpty();
+    }
+
+    /** Forgets the evidence of a pass, whose waits are not comparable with those of pulls. */
+    synchronized void clearEvidence() {
+        waitsByHolderAndSender.clear();
+        longestWaitsByHolder.clear();
+        backloggedHolders = Set.of();
+    }
+
+    /** Records that half of the workers have finished a scan at {@code nanoTime}, after {@code duration}. */
+    synchronized void recordScan(Duration duration, long nanoTime) {
+        scanNanos = duration.toNanos();
+        scanEndNanoTime = nanoTime;
+        waitsByHolderAndSender.clear();
+        backloggedHolders = Set.of();
+    }
+
     synchronized long measureNanosSinceScan(long nanoTime) {
         return scanEndNanoTime == null ? Long.MAX_VALUE : nanoTime - scanEndNanoTime;
     }
 
-    /** Returns those of {@code holders} whose row files should be replaced. {@code isSlow} tells the leader's slow marks. */
-    synchronized Set<String> selectHolders(Set<String> holders, Predicate<String> isSlow, long nanoTime) {
+    /** Returns those of {@code holders} whose progress is too slow. */
+    synchronized Set<String> listBackloggedHolders(Set<String> holders) {
+        Set<String> selected = new TreeSet<>(backloggedHolders);
+        selected.retainAll(holders);
+        return selected;
+    }
+
+    /** Returns those of {@code holders} for which callers have waited too long. {@code isSlow} tells the leader's slow marks. */
+    synchronized Set<String> listLateHolders(Set<String> holders, Predicate<String> isSlow, long nanoTime) {
         waitsByHolderAndSender.values().forEach(waits -> waits.values().removeIf(wait -> wait.hasExpired(nanoTime)));
         waitsByHolderAndSender.values().removeIf(Map::isEmpty);
         waitsByHolderAndSender.keySet().retainAll(holders);
-        longestWaitsByHolder.values().removeIf(wait -> !wait.isRecent(nanoTime));
         longestWaitsByHolder.keySet().retainAll(holders);
-        long usualNanos = longestWaitsByHolder.values().stream()
-                .map(ReportedWait::delayNanos)
-                .sorted(Comparator.reverseOrder())
-                .skip(Math.ceilDiv(holders.size(), HOLDERS_PER_OUTLIER))
-                .findFirst()
-                .orElse(0L);
+        double usualNanos =
+                computeMedian(longestWaitsByHolder.values().stream().mapToDouble(Long::doubleValue), holders.size(), 0);
         Set<String> selected = new TreeSet<>();
         waitsByHolderAndSender.forEach((holder, waits) -> {
-            if (isOverdue(List.copyOf(waits.values()), isSlow.test(holder), usualNanos)) {
+            if (isLate(waits.values(), isSlow.test(holder), usualNanos)) {
                 selected.add(holder);
             }
         });
         return selected;
     }
 
-    private boolean isOverdue(List<ReportedWait> waits, boolean isSlow, long usualNanos) {
-        // The last scan may have caused any delay before its end.
+    private boolean isLate(Collection<ReportedWait> waits, boolean isSlow, double usualNanos) {
         List<Long> delays = waits.stream()
-                .map(wait -> Math.min(wait.delayNanos, measureNanosSinceScan(wait.nanoTime)))
+                .map(ReportedWait::delayNanos)
                 .sorted(Comparator.reverseOrder())
                 .toList();
-        long longestNanos = delays.getFirst();
-        // A single caller may itself be at fault, so it waits twice as long.
-        long confirmedNanos = Math.max(longestNanos / 2, delays.size() > 1 ? delays.get(1) : 0);
-        Duration maxDelay = waits.stream().anyMatch(ReportedWait::hasFailed) ? MAX_FAILED_DELAY : MAX_LATE_DELAY;
-        return (isSlow && longestNanos > Math.max(scanNanos, usualNanos))
-                || (confirmedNanos > scanNanos + MIN_DELAY.toNanos() && longestNanos > computeOutlierNanos(usualNanos))
-                || confirmedNanos > scanNanos + maxDelay.toNanos();
+        // A single caller may itself be at fault, so it waits twice as long. A slow mark excludes that, and a
+        // connection timeout.
+        long confirmedNanos =
+                isSlow ? delays.getFirst() : Math.max(delays.getFirst() / 2, delays.size() > 1 ? delays.get(1) : 0);
+        double excusedNanos =
+                Math.max(isSlow ? 0 : MIN_DELAY.toNanos(), WAIT_SPREAD * Math.max(usualNanos, (double) passNanos));
+        if (waits.stream().anyMatch(ReportedWait::hasFailed)) {
+            excusedNanos = Math.min(excusedNanos, MAX_USUAL_FAILURE.toNanos());
+        }
+        return confirmedNanos - excusedNanos > computeCostNanos();
     }
 
-    private static long computeOutlierNanos(long usualNanos) {
-        return Math.min(OUTLIER_FACTOR * usualNanos, usualNanos + OUTLIER_MARGIN.toNanos());
+    /** Describes the evidence against {@code holders} for the log. */
+    synchronized String describeEvidence(Set<String> holders) {
+        Map<String, Long> waitMillis = new TreeMap<>(longestWaitsByHolder);
+        waitMillis.keySet().retainAll(holders);
+        waitMillis.replaceAll((_, nanos) -> nanos / 1_000_000);
+        return "median pass %d ms, expected scan %d ms, longest waits in ms %s"
+                .formatted(passNanos / 1_000_000, computeCostNanos() / 1_000_000, waitMillis);
+    }
+
+    /** Returns the duration of a scan beside other work. */
+    private long computeCostNanos() {
+        return Math.max(estimatedScanNanos, scanNanos);
+    }
+
+    /** Returns the lower median of {@code count} values: {@code values}, and {@code missingValue} for the rest. */
+    private static double computeMedian(DoubleStream values, int count, double missingValue) {
+        return DoubleStream.concat(values, DoubleStream.generate(() -> missingValue))
+                .limit(Math.max(1, count))
+                .sorted()
+                .toArray()[Math.max(0, count - 1) / 2];
     }
 
     private record ReportedWait(long delayNanos, boolean hasFailed, long nanoTime) {
         boolean hasExpired(long currentNanoTime) {
             return currentNanoTime - nanoTime > WAIT_EXPIRY.toNanos();
-        }
-
-        /** A usual delay must count for as long as it takes another one to become an outlier. */
-        boolean isRecent(long currentNanoTime) {
-            return currentNanoTime - nanoTime < MIN_RECENT_DURATION.toNanos() + computeOutlierNanos(delayNanos);
         }
     }
 }

@@ -105,7 +105,7 @@ public final class RowSources {
     }
 
     /** Returns whether {@code catalog} marks the row file of one of the partitions {@code indexes} of {@code generation} as lost. */
-    boolean hasLostRowFile(Catalog catalog, int generation, List<Integer> indexes) {
+    public boolean hasLostRowFile(Catalog catalog, int generation, List<Integer> indexes) {
         if (generation == BuildSources.NO_GENERATION || findGeneration(catalog) == generation) {
             return false;
         }

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class SourceCall {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    /** Half of the least delay for which the leader replaces a live holder, so that it knows the usual delay by then. */
-    private static final Duration MIN_REPORTED_DELAY = ReplacementPolicy.MIN_DELAY.dividedBy(2);
-
     /** A call that fails sooner was refused, which a retry would not change. */
     private static final Duration MIN_TIMEOUT = Duration.ofSeconds(4);
 
@@ -121,13 +118,12 @@ public final class SourceCall {
         Long deliveryNanoTime = lastDeliveryNanoTime.get();
         long nanoTime = node.scheduler().getNanoTime();
         long ageNanos = nanoTime - startNanoTime;
-        // A holder that delivers rows has twice the time.
-        long delayNanos =
-                deliveryNanoTime == null ? ageNanos : Math.clamp(nanoTime - deliveryNanoTime, ageNanos / 2, ageNanos);
+        // The leader judges a holder that delivers rows by its progress.
+        long delayNanos = deliveryNanoTime == null ? ageNanos : Math.min(nanoTime - deliveryNanoTime, ageNanos);
         boolean hasFailed = lastError != null && (deliveryNanoTime == null || deliveryNanoTime - failureNanoTime < 0);
         if (hasFailed
                 || isDown
-                || delayNanos > MIN_REPORTED_DELAY.toNanos()
+                || delayNanos > HolderProgress.MIN_OBSERVATION.toNanos()
                 || node.catalogClient().isSlow(worker)) {
             if (sources.hasLostRowFile(node.getCatalog(), generation, indexes)) {
                 return false;

@@ -86,6 +86,11 @@ public final class SourcePlan {
         return version != null;
     }
 
+    /** Returns whether {@code generation} has added replacements to this plan. */
+    boolean hasReplacements(int generation) {
+        return version != null && !getLoss(generation).isEmpty();
+    }
+
     /** Returns the indexes of the partitions, ascending. */
     public List<Integer> listPartitionIndexes() {
         return partitionIndexes;
@@ -98,9 +103,14 @@ public final class SourcePlan {
                 && index - chunkSlices.size() < version.slices().size();
     }
 
+    /** Returns whether a partition is neither clustered nor a replacement. */
+    public boolean isWholeChunkSlice(int index) {
+        return index < chunkSlices.size();
+    }
+
     /** Returns the generation that has added a partition as a replacement, or {@link BuildSources#NO_GENERATION} if it is none. */
     public int getLossGeneration(int index) {
-        return index < chunkSlices.size() || isClustered(index)
+        return isWholeChunkSlice(index) || isClustered(index)
                 ? BuildSources.NO_GENERATION
                 : (index - getVersion().slices().size()) / chunkSlices.size() - 1;
     }

@@ -3,12 +3,14 @@ package org.gngtree.cluster.build.source;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.membership.Leadership;
@@ -40,7 +42,9 @@ public final class SourcePlanner {
     /** The holders of the reports since the last decision that are down, or to which a call has failed. */
     private final Set<String> suspectedHolders = ConcurrentHashMap.newKeySet();
 
-    private volatile List<String> backloggedHolders = List.of();
+    /** The latest generation that needs no further scan by most workers. */
+    private volatile int scannedGeneration = BuildSources.NO_GENERATION;
+
     private CompletableFuture<Boolean> decision = CompletableFuture.completedFuture(true);
 
     /** Starts to choose the sources, unless an earlier leader has. If that fails, the build reads the chunks. */
@@ -75,7 +79,9 @@ public final class SourcePlanner {
         if (report.buildId() != buildId) {
             return;
         }
-        policy.addWaits(report.sender(), report.waits(), node.scheduler().getNanoTime());
+        if (!isScanning()) {
+            policy.addWaits(report.sender(), report.waits(), node.scheduler().getNanoTime());
+        }
         unreadableShards.addAll(report.unreadableShards());
         report.waits().stream()
                 .filter(wait -> wait.hasFailed() || node.catalogClient().hasHeartbeatTimedOut(wait.holder()))
@@ -83,23 +89,51 @@ public final class SourcePlanner {
         node.tasks().awaitDone(startDecision(), MAX_DECISION_WAIT);
     }
 
-    /**
-     * Has the holders replaced that would delay the build for longer than a replacement takes, although they deliver rows.
-     * {@code holdersByMinDelay} lists those above a delay.
-     */
-    public void monitorBacklogs(Function<Duration, List<String>> holdersByMinDelay) {
-        backloggedHolders = holdersByMinDelay.apply(
-                sources.getScanDuration().multipliedBy(3).dividedBy(2).plus(ReplacementPolicy.MIN_DELAY));
-        if (isBacklogDue()) {
+    /** Replaces the holders whose progress in the pass is too slow. {@code progressByHolder} may omit some of the {@code holderCount} holders. */
+    public void monitorPass(Map<String, HolderProgress> progressByHolder, int holderCount, Duration elapsed) {
+        if (policy.recordPassProgress(progressByHolder, holderCount, elapsed) && !isScanning()) {
             var _ = startDecision();
         }
     }
 
-    /** A backlog is replaced together with any loss. By itself it starts a scan only long after the last one, which has delayed some holders. */
-    private boolean isBacklogDue() {
-        Duration pause = sources.getScanDuration().plus(ReplacementPolicy.MIN_DELAY.multipliedBy(2));
-        return !backloggedHolders.isEmpty()
-                && policy.measureNanosSinceScan(node.scheduler().getNanoTime()) > pause.toNanos();
+    /** Is called between the pass and the pulls. */
+    public void finishPass() {
+        policy.clearEvidence();
+    }
+
+    /** Replaces the holders whose progress with their shards is too slow. {@code holdersByMinDelay} lists those above a predicted delay. */
+    public void monitorBacklogs(Function<Duration, List<String>> holdersByMinDelay) {
+        if (!isScanning() && policy.recordBacklogs(holdersByMinDelay)) {
+            var _ = startDecision();
+        }
+    }
+
+    /** Starts the scan of {@code generation} with {@code scanStarter}, if it needs one, and permits the next replacement at its end. */
+    public void monitorScan(int generation, Supplier<CompletableFuture<?>> scanStarter) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        CompletableFuture<?> end = null;
+        try {
+            end = sources.getPlan(generation).hasReplacements(generation) ? scanStarter.get() : null;
+        } finally {
+            if (end == null) {
+                finishScan(generation, null);
+            } else {
+                var _ = end.thenRun(() -> finishScan(generation, node.tasks().getElapsed(startNanoTime)));
+            }
+        }
+    }
+
+    private synchronized void finishScan(int generation, @Nullable Duration duration) {
+        if (generation > scannedGeneration) {
+            if (duration != null) {
+                policy.recordScan(duration, node.scheduler().getNanoTime());
+            }
+            scannedGeneration = generation;
+        }
+    }
+
+    private boolean isScanning() {
+        return findGeneration() > scannedGeneration;
     }
 
     private synchronized CompletableFuture<Boolean> startDecision() {
@@ -115,17 +149,19 @@ public final class SourcePlanner {
     /** A second scan would compete with the running one, so the losses during a scan share the next. */
     private void replaceLostFiles() {
         BuildSources current = findSources();
-        if (current == null || policy.measureNanosSinceScan(node.scheduler().getNanoTime()) < 0) {
+        if (current == null || isScanning()) {
             return;
         }
         List<Integer> usedShards = current.listUsedShards(_ -> true);
         Set<String> suspects = new TreeSet<>(suspectedHolders);
         suspectedHolders.removeAll(suspects);
-        Set<String> lateHolders = selectLateHolders(current, usedShards);
+        Set<String> holders = listHolders(current, usedShards);
+        Set<String> lateHolders = policy.listLateHolders(
+                holders, node.catalogClient()::isSlow, node.scheduler().getNanoTime());
         Set<Integer> lostShards = new TreeSet<>();
-        Set<String> backlogged = listHolders(current, current.listUsedShards(backloggedHolders::contains));
+        Set<String> backlogged = policy.listBackloggedHolders(holders);
         if (lateHolders.isEmpty()
-                && (backlogged.isEmpty() || !isBacklogDue())
+                && backlogged.isEmpty()
                 && usedShards.stream().noneMatch(unreadableShards::contains)) {
             lostShards.addAll(chooser.listLostShards(current, current.listUsedShards(suspects::contains)));
             if (lostShards.isEmpty()) {
@@ -136,17 +172,10 @@ public final class SourcePlanner {
         lostShards.addAll(chooser.listLostShards(current, usedShards));
         usedShards.stream().filter(unreadableShards::contains).forEach(lostShards::add);
         String reason = "down or without a file: " + listHolders(current, lostShards) + ", late: " + lateHolders
-                + ", backlogged: " + backlogged;
+                + ", backlogged: " + backlogged + "; " + policy.describeEvidence(lateHolders);
         lostShards.addAll(
                 current.listUsedShards(holder -> lateHolders.contains(holder) || backlogged.contains(holder)));
         replaceShards(List.copyOf(lostShards), reason);
-    }
-
-    private Set<String> selectLateHolders(BuildSources current, List<Integer> usedShards) {
-        return policy.selectHolders(
-                listHolders(current, usedShards),
-                node.catalogClient()::isSlow,
-                node.scheduler().getNanoTime());
     }
 
     /** Returns the workers whose row files the latest generation reads. */
@@ -171,12 +200,12 @@ public final class SourcePlanner {
     private void replaceShards(List<Integer> shardIndexes, String reason) {
         LOG.info("Build {} replaces {} row files by the input chunks: {}", buildId, shardIndexes.size(), reason);
         leadership.commitCommand(new BuildSources.ReplaceRowFiles(buildId, shardIndexes));
-        policy.recordReplacement(node.scheduler().getNanoTime());
     }
 
     /** Returns whether builders may be waiting for a scan of the chunks, for which their duplicates would wait too. */
-    public boolean isScanning() {
-        return policy.measureNanosSinceScan(node.scheduler().getNanoTime()) < ReplacementPolicy.MIN_DELAY.toNanos();
+    public boolean hasScannedRecently() {
+        return isScanning()
+                || policy.measureNanosSinceScan(node.scheduler().getNanoTime()) < ReplacementPolicy.MIN_DELAY.toNanos();
     }
 
     /** Returns the latest generation. */

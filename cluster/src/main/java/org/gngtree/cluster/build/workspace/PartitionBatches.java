@@ -6,7 +6,7 @@ import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.membership.NodeContext;
 
 /** Groups partitions into the batches that one task reads. */
-final class PartitionBatches {
+public final class PartitionBatches {
     /** Lets faster workers take over some of a worker's batches, and all its threads end at about the same time. */
     private static final int MIN_BATCHES_PER_WORKER = 8;
 
@@ -20,6 +20,14 @@ final class PartitionBatches {
                 Math.ceilDiv(totalRowCount, (long) Math.max(1, workerCount) * MIN_BATCHES_PER_WORKER),
                 minRowCount,
                 maxRowCount);
+    }
+
+    /** Cuts the {@code partitions} that this worker reads alone. */
+    public static List<List<Integer>> cutLocalBatches(
+            NodeContext node, Workspace workspace, BuildJob job, List<Integer> partitions) {
+        long rowCount = chooseRowCount(
+                node, workspace.getInput(), workspace.getSources(job).countMaxRows(partitions), 1);
+        return cutBatches(workspace, job, partitions, rowCount, BuildSizing.computeMaxTaskBytes(node));
     }
 
     /**

@@ -14,7 +14,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
 
 /**
- * The leader's side of a pass: it has a {@link TaskDispatcher} run batches of partitions on the workers that have their files, and records
+ * The leader's side of a pass: it has a {@link TaskDispatcher} run batches of whole chunk slices on the workers that have their files, and records
  * the new owner of each that another replica has taken over. The results stay with the {@link PassRunner}s. See journal/one-dispatcher.md.
  */
 final class PassDispatcher {
@@ -79,8 +79,7 @@ final class PassDispatcher {
         Function<Integer, List<String>> replicaOrder = workspace.getOwners().loadReplicaOrder(job);
         Map<Holders, List<Integer>> groups = new LinkedHashMap<>();
         for (int index : sources.listPartitionIndexes()) {
-            List<String> replicas =
-                    sources.isClustered(index) ? List.of(sources.getHolder(index)) : replicaOrder.apply(index);
+            List<String> replicas = sources.isWholeChunkSlice(index) ? replicaOrder.apply(index) : List.of();
             if (!replicas.isEmpty()) {
                 groups.computeIfAbsent(
                                 new Holders(

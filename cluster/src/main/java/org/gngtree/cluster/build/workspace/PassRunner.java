@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -61,11 +60,7 @@ final class PassRunner<A, R> {
                 results.add(() -> task.getResultCodec().decoder().apply(Tasks.joinUnwrapped(future)));
             }
         });
-        SourcePlan sources = workspace.getSources(job);
-        long rowCount =
-                PartitionBatches.chooseRowCount(node, workspace.getInput(), sources.countMaxRows(partitions), 1);
-        for (List<Integer> batch : PartitionBatches.cutBatches(
-                workspace, job, List.copyOf(missing), rowCount, BuildSizing.computeMaxTaskBytes(node))) {
+        for (List<Integer> batch : PartitionBatches.cutLocalBatches(node, workspace, job, List.copyOf(missing))) {
             results.add(() -> computeBatch(workspace, new BatchRequest(job, arguments, batch), ""));
         }
         ReduceTotal<R> total = new ReduceTotal<>(task);

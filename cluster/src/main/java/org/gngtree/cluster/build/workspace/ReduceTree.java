@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Tasks;
 
 /**
  * Runs a {@link PartitionTask} on every partition with a {@link PassDispatcher}, and then merges the results along a tree of workers, so that no node
@@ -52,8 +54,18 @@ public final class ReduceTree<A, R> {
 
     /** Returns the merged result of all partitions, of which there must be at least one, and records their new owners. */
     public R reduceAll(Workspace workspace, BuildJob job, A arguments) {
+        return reduceAll(workspace, job, arguments, () -> {});
+    }
+
+    /** Like {@link #reduceAll(Workspace, BuildJob, Object)}. {@code rowFilePass} runs beside the dispatcher, and ends before the collection. */
+    public R reduceAll(Workspace workspace, BuildJob job, A arguments, Runnable rowFilePass) {
         byte[] encodedArguments = task.getArgumentCodec().encoder().apply(arguments);
-        dispatcher.dispatchBatches(workspace, workspace.getOwners().attachMoves(job), encodedArguments);
+        CompletableFuture<Boolean> dispatch = node.tasks().forkTask(() -> {
+            dispatcher.dispatchBatches(workspace, workspace.getOwners().attachMoves(job), encodedArguments);
+            return true;
+        });
+        rowFilePass.run();
+        Tasks.joinUnwrapped(dispatch);
         return recorder.recordSpan(
                 job.key().id(),
                 "Collect results",

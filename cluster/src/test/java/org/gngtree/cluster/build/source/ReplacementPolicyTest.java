@@ -3,12 +3,16 @@ package org.gngtree.cluster.build.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A scan takes 20 s, as with 10 million rows per core. */
 class ReplacementPolicyTest {
@@ -40,20 +44,57 @@ class ReplacementPolicyTest {
 
     @Test
     void delayOfManyHoldersReplacesNoneAndLengthensTheWaitForTheLast() {
-        assertThat(reportWaits(40, 50, 2, false)).isEmpty();
+        assertThat(reportWaits(35, 51, 2, false)).isEmpty();
         assertThat(reportWaits(159, 1, 2, false)).isEmpty();
         assertThat(reportWaits(161, 1, 2, false)).containsExactly("worker-0");
     }
 
     @Test
     void unreachableZoneIsReplacedAtOnce() {
-        assertThat(reportWaits(49, 33, 2, true)).isEmpty();
-        assertThat(reportWaits(51, 33, 2, true)).hasSize(33);
+        assertThat(reportWaits(27, 33, 2, true)).isEmpty();
+        assertThat(reportWaits(29, 33, 2, true)).hasSize(33);
+    }
+
+    @Test
+    void failingCallsToAllHoldersAreExcusedForHalfAMinute() {
+        assertThat(reportWaits(49, 100, 2, true)).isEmpty();
+        assertThat(reportWaits(51, 100, 2, true)).hasSize(100);
+    }
+
+    @Test
+    void measuredScanReplacesAShorterEstimate() {
+        policy.recordScan(Duration.ofSeconds(400), 0);
+
+        assertThat(reportWaits(407, 1, 2, false)).isEmpty();
+        assertThat(reportWaits(409, 1, 2, false)).containsExactly("worker-0");
+    }
+
+    /** The other holders have read their 80 slices in {@code passSeconds}. */
+    @ParameterizedTest
+    @CsvSource({"6, 2, false", "6, 3, true", "3, 2.5, false", "3, 3, true", "1, 4, false"})
+    void passReplacesAHolderWithAThirdOfTheSpeedButNotWithHalf(int passSeconds, double slowdown, boolean isReplaced) {
+        Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), passSeconds);
+        long passNanos = toNanos(passSeconds);
+        progress.put(
+                "worker-0", new HolderProgress(passNanos, (int) (80 / slowdown), 80, (long) (slowdown * passNanos)));
+
+        assertThat(policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(6)))
+                .isEqualTo(isReplaced);
+        assertThat(policy.listBackloggedHolders(HOLDERS)).isEqualTo(isReplaced ? Set.of("worker-0") : Set.of());
+    }
+
+    @Test
+    void passReplacesNoHolderUntilHalfHaveFinished() {
+        Map<String, HolderProgress> progress = createFinishedPass(49, 6);
+        progress.put("worker-99", new HolderProgress(toNanos(60), 8, 80, toNanos(600)));
+
+        assertThat(policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(6)))
+                .isFalse();
     }
 
     @Test
     void delayDuringAScanDoesNotCount() {
-        policy.recordReplacement(toNanos(10));
+        policy.recordScan(Duration.ofSeconds(20), toNanos(30));
 
         assertThat(reportWaits(57, 1, 2, false)).isEmpty();
         assertThat(reportWaits(59, 1, 2, false)).containsExactly("worker-0");
@@ -64,8 +105,24 @@ class ReplacementPolicyTest {
         reportWaits(25, 1, 2, false);
         slowHolders.add("worker-0");
 
-        assertThat(policy.selectHolders(HOLDERS, slowHolders::contains, toNanos(40)))
+        assertThat(policy.listLateHolders(HOLDERS, slowHolders::contains, toNanos(40)))
                 .isEmpty();
+    }
+
+    @Test
+    void onePauseOfBothSlotsDoesNotLowerTheSpeed() {
+        assertThat(HolderProgress.estimateReadNanos(List.of(3000L, 3000L, 100L), 80, 2))
+                .isZero();
+        assertThat(HolderProgress.estimateReadNanos(List.of(3000L, 3000L, 100L, 100L), 80, 2))
+                .isEqualTo(4000);
+    }
+
+    private static Map<String, HolderProgress> createFinishedPass(int holderCount, int seconds) {
+        Map<String, HolderProgress> progress = new HashMap<>();
+        IntStream.range(0, holderCount)
+                .forEach(index -> progress.put(
+                        "worker-" + index, new HolderProgress(toNanos(seconds), 80, 80, toNanos(seconds))));
+        return progress;
     }
 
     /** Reports calls to the first {@code holderCount} holders that started at second 0, and returns the selected holders. */
@@ -76,7 +133,7 @@ class ReplacementPolicyTest {
         for (int caller = 0; caller < callerCount; caller++) {
             policy.addWaits("caller-" + caller, waits, toNanos(seconds));
         }
-        return policy.selectHolders(HOLDERS, slowHolders::contains, toNanos(seconds));
+        return policy.listLateHolders(HOLDERS, slowHolders::contains, toNanos(seconds));
     }
 
     private static long toNanos(int seconds) {
