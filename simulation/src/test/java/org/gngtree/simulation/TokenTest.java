@@ -29,7 +29,6 @@ import org.gngtree.simulation.runtime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that no node accepts a revoked token, whatever has failed, on three coordinators and five workers. */
 class TokenTest {
@@ -242,7 +241,6 @@ class TokenTest {
     }
 
     @Test
-    @ExpectedToFail("K763: a node whose clock is behind accepts an expired token")
     void oneWrongClockDoesNotReviveAnExpiredToken() {
         scripted.runUnchecked(() -> {
             String secret = createExpiringToken(Duration.ofSeconds(60));
@@ -257,7 +255,6 @@ class TokenTest {
     }
 
     @Test
-    @ExpectedToFail("K763: a node whose clock is ahead answers 401 to a valid token")
     void oneWrongClockDoesNotExpireAValidToken() {
         scripted.runUnchecked(() -> {
             String secret = createExpiringToken(CLOCK_ERROR.dividedBy(2));

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.gngtree.api.TokenRole;
 import org.gngtree.api.TokenStatus;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,11 @@ public record Token(
         boolean isAcknowledged) {
 
     /** A restore or a forced recovery may have lost a revocation, so it revokes every token. */
-    public TokenStatus.State computeState(Catalog catalog, long epochMillis) {
+    public TokenStatus.State computeState(Catalog catalog, LongSupplier epochMillis) {
         if (isUnusable(catalog)) {
             return isRevoked && !isAcknowledged ? TokenStatus.State.REVOKING : TokenStatus.State.REVOKED;
         }
-        return definition.expiryEpochMillis != null && definition.expiryEpochMillis <= epochMillis
+        return definition.expiryEpochMillis != null && definition.expiryEpochMillis <= epochMillis.getAsLong()
                 ? TokenStatus.State.EXPIRED
                 : TokenStatus.State.ACTIVE;
     }

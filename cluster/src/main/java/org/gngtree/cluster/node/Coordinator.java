@@ -112,7 +112,7 @@ final class Coordinator {
         registerLeaderHandler(
                 Schedules.SET,
                 (leadership, request) -> leadership.appendCommand(request.createCommand(
-                        new ClusterClock(node, leadership).readTime().epochMillis())));
+                        new ClusterClock(node).readTime(leadership).epochMillis())));
         registerLeaderHandler(
                 LeaderMethods.GET_STATUS,
                 (leadership, _) -> ClusterInspector.describeCluster(node, leadership, replicator));

@@ -19,6 +19,7 @@ import org.gngtree.cluster.catalog.TokenCommands;
 import org.gngtree.cluster.lease.ReadLease;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.schedule.CachedClusterClock;
 import org.gngtree.formats.storage.ContentDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +42,14 @@ final class NodeTokenApi implements TokenApi, TokenAuthority {
     private final NodeContext node;
     private final ReadLease lease;
     private final WriteRequests writes;
+    private final CachedClusterClock clock;
     private volatile HashIndex hashIndex = new HashIndex(Map.of(), Map.of());
 
     NodeTokenApi(NodeContext node, ReadLease lease) {
         this.node = node;
         this.lease = lease;
         this.writes = new WriteRequests(node);
+        this.clock = new CachedClusterClock(node);
     }
 
     @Override
@@ -140,11 +143,13 @@ final class NodeTokenApi implements TokenApi, TokenAuthority {
             datasets.forEach(dataset -> Arguments.checkName("dataset", dataset));
         }
         Instant expiryTime = request.expiryTime();
-        Instant now = Instant.ofEpochMilli(node.scheduler().getEpochMillis());
-        if (expiryTime != null && (!expiryTime.isAfter(now) || expiryTime.isAfter(MAX_EXPIRY_TIME))) {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "expiry_time must lie between " + now + " and " + MAX_EXPIRY_TIME + ", got " + expiryTime);
+        if (expiryTime != null) {
+            Instant now = Instant.ofEpochMilli(clock.readEpochMillis());
+            if (!expiryTime.isAfter(now) || expiryTime.isAfter(MAX_EXPIRY_TIME)) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST,
+                        "expiry_time must lie between " + now + " and " + MAX_EXPIRY_TIME + ", got " + expiryTime);
+            }
         }
         return new Token.Definition(
                 request.name(),
@@ -154,8 +159,7 @@ final class NodeTokenApi implements TokenApi, TokenAuthority {
     }
 
     private TokenStatus describeToken(Catalog catalog, Token token) {
-        return describeToken(
-                token.definition(), token.computeState(catalog, node.scheduler().getEpochMillis()), null);
+        return describeToken(token.definition(), token.computeState(catalog, clock::readEpochMillis), null);
     }
 
     private static TokenStatus describeToken(

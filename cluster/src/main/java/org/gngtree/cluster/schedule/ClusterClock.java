@@ -4,10 +4,13 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.Leadership;
@@ -16,8 +19,8 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time that runs the schedules: the median of the live nodes' wall clocks, which a minority of wrong ones cannot move. If
- * they are split evenly, it continues its last reading, or else follows the leader's clock.
+ * The time of schedules and token expiries: the median of the live nodes' wall clocks, which a minority of wrong ones cannot move. If
+ * they are split evenly, it continues its last reading, or else follows this node's clock.
  */
 public final class ClusterClock {
     static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
@@ -28,14 +31,12 @@ public final class ClusterClock {
     private static final int MAX_POLLED_NODE_COUNT = 15;
 
     private final NodeContext node;
-    private final Leadership leadership;
 
     /** The lead of the last result over the monotonic clock. */
     private volatile @Nullable Long lastOffsetMillis;
 
-    public ClusterClock(NodeContext node, Leadership leadership) {
+    public ClusterClock(NodeContext node) {
         this.node = node;
-        this.leadership = leadership;
     }
 
     public static void registerHandler(NodeContext node) {
@@ -46,11 +47,24 @@ public final class ClusterClock {
      * Polls the live coordinators and the first live workers, or throws unless most of them reply. The result lags by at most
      * the duration of this call.
      */
-    public Reading readTime() {
+    public Reading readTime(Leadership leadership) {
+        return readTime(leadership.getCatalog(), leadership::hasHeartbeatTimedOut, polledCount -> polledCount / 2 + 1);
+    }
+
+    /** Like {@link #readTime(Leadership)}, on any node. Without a leader it is unknown which nodes are live, so the reply of one peer suffices. */
+    Reading readReachableTime() {
+        Catalog catalog = node.getCatalog();
+        return readTime(
+                catalog,
+                node.peers()::isSuspected,
+                _ -> Math.min(2, catalog.members().size()));
+    }
+
+    private Reading readTime(Catalog catalog, Predicate<String> isDown, IntUnaryOperator quorumFunction) {
         long monotonicMillis = Duration.ofNanos(node.scheduler().getNanoTime()).toMillis();
-        List<CompletableFuture<Long>> calls = leadership.getCatalog().members().values().stream()
+        List<CompletableFuture<Long>> calls = catalog.members().values().stream()
                 .map(Member::descriptor)
-                .filter(peer -> !peer.name().equals(node.getName()) && !leadership.hasHeartbeatTimedOut(peer.name()))
+                .filter(peer -> !peer.name().equals(node.getName()) && !isDown.test(peer.name()))
                 .sorted(Comparator.comparing((NodeDescriptor peer) -> peer.role() != NodeRole.COORDINATOR))
                 .limit(MAX_POLLED_NODE_COUNT - 1)
                 .map(peer -> node.rpc().startCall(peer, READ, true))
@@ -64,7 +78,7 @@ public final class ClusterClock {
                                 .map(CompletableFuture::resultNow))
                 .sorted()
                 .toList();
-        if (2 * readings.size() <= calls.size() + 1) {
+        if (readings.size() < quorumFunction.applyAsInt(calls.size() + 1)) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "most of the live nodes did not report their clocks");
         }
         Long offsetMillis = lastOffsetMillis;

@@ -36,7 +36,7 @@ public final class ScheduleRunner {
 
     public ScheduleRunner(NodeContext node, Leadership leadership) {
         this.leadership = leadership;
-        this.clock = new ClusterClock(node, leadership);
+        this.clock = new ClusterClock(node);
     }
 
     /** Brings every schedule up to the clock. */
@@ -49,7 +49,7 @@ public final class ScheduleRunner {
         if (datasets.isEmpty()) {
             return;
         }
-        ClusterClock.Reading now = clock.readTime();
+        ClusterClock.Reading now = clock.readTime(leadership);
         long offsetMillis = now.offsetMillis();
         for (Dataset dataset : datasets) {
             Tasks.tryAction("Scheduling " + dataset.name(), () -> {
