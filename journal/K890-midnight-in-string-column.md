@@ -15,6 +15,6 @@ A deletion of the rows before 04:00 removed it. A Parquet column with the zone `
 | Also write a midnight without a zone as a timestamp | pandas keeps dates as such timestamps, and writes them to CSV as dates, so the formats would differ. The date sorts before its day's other texts, which is right |
 | **Only timestamps with a zone** | Chosen |
 
-**Cost.** A midnight in UTC from a file, and a zoned one from Python, have other texts than in 0.5.0. A filter, a correction and Java's `uploadColumns` do not know the column's type, so they still send a midnight as a date; they need text ([K894](K894-midnight-in-a-filter.md)).
+**Cost.** A midnight in UTC from a file, and a zoned one from Python, have other texts than in 0.5.0. A filter, a correction and Java's `uploadColumns` do not know the column's type, and at first still sent a midnight as a date ([K894](K894-midnight-in-a-filter.md)).
 
 **Tests.** `AttributeValuesTest.stringColumnKeepsTheInstantOfAZonedMidnight` and `parquetZoneCanHaveAShortName`, and `test_timestamps_as_strings_equal_those_of_the_command`, which had expected the date.

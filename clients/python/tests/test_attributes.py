@@ -144,12 +144,20 @@ def test_timestamps_as_strings_equal_those_of_the_command(new_dataset, tmp_path)
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K894: the filter sends the date of the timestamp")
 def test_zoned_midnight_in_a_filter_matches_its_string(new_dataset):
     midnight = pd.Timestamp("2020-01-01", tz="America/New_York")
     new_dataset.import_rows([[0.5]], attributes={"captured:string": [midnight]})
 
     assert new_dataset.delete_rows({"captured": {"eq": midnight}}).deleted_row_count == 1
+
+
+def test_zoned_timestamp_follows_the_type_of_its_column(new_dataset):
+    midnight = pd.Timestamp("2020-01-01", tz="America/New_York")
+    new_dataset.import_rows([[0.5]], attributes={"captured:string": ["unknown"], "Day:date": [midnight]})
+
+    new_dataset.update_rows({"or": [{"day": {"in": [midnight]}}]}, {"captured": midnight, "day": midnight})
+
+    assert list(new_dataset.get_attributes(0).values()) == ["2020-01-01T05:00:00Z", "2020-01-01"]
 
 
 def test_dates_are_parsed_like_those_of_the_command():

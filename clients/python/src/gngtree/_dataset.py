@@ -175,14 +175,20 @@ class Dataset:
         Returns once no request can see them, which takes over two minutes while a node is unreachable.
         With `dry_run`, it only counts them.
         """
-        return delete_rows(self._caller, self._path, encode_filter(filter), dry_run)
+        return delete_rows(self._caller, self._path, encode_filter(filter, self.get_status), dry_run)
 
     def update_rows(self, filter: Filter, values: Mapping[str, AttributeValue], *, dry_run: bool = False) -> Update:
         """Gives the rows that match `filter` new `values` by column, in every version. "label" names the label.
 
         Ids are unchanged. It waits like `delete_rows`, and with `dry_run` only counts the rows.
         """
-        return update_rows(self._caller, self._path, encode_filter(filter), encode_new_values(values), dry_run)
+        return update_rows(
+            self._caller,
+            self._path,
+            encode_filter(filter, self.get_status),
+            encode_new_values(values, self.get_status),
+            dry_run,
+        )
 
     def get_erasure_status(self) -> ErasureStatus:
         """Tells whether deleted rows are still on a disk, and what keeps them there."""
@@ -289,7 +295,7 @@ class Dataset:
         fields: JsonObject = {
             "group_by": group_by if isinstance(group_by, str) else _list_names(group_by),
             "k": operator.index(k),
-            "filter": encode_filter(filter),
+            "filter": encode_filter(filter, self.get_status),
             "max_distance": None if max_distance is None or max_distance == np.inf else float(max_distance),
             "limit": operator.index(limit),
             "include_matches": bool(include_matches),
@@ -395,7 +401,7 @@ class Dataset:
             query = urlencode({name: value for name, value in parameters.items() if value is not None})
             return Request("GET", f"{self._path}/rows/{row_id:d}" + (f"?{query}" if query else ""))
 
-        fields = {"filter": None if filter is None else json.dumps(encode_filter(filter))}
+        fields = {"filter": None if filter is None else json.dumps(encode_filter(filter, self.get_status))}
         return self._revisions.fetch_answers(self.name, fields, partial(self._send_with_generation, create_request))
 
     def _find_status(self) -> DatasetStatus | None:
@@ -427,7 +433,7 @@ class Dataset:
     ) -> QuerySender:
         """Reads the arguments once for all requests and restarts of a search, since they may contain iterators."""
         common_fields = {
-            "filter": encode_filter(filter),
+            "filter": encode_filter(filter, self.get_status),
             "attributes": _list_names(attributes) or None,
             "case_id": case_id,
         }

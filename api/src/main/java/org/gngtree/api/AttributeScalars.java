@@ -70,6 +70,15 @@ public final class AttributeScalars {
                 "a " + value.getClass().getName() + "; expected a string, a number, a Boolean or a java.time date");
     }
 
+    /**
+     * Like {@link #normalizeValue}, for a request. A timestamp with a zone becomes the text that a string column stores, which a date column refuses.
+     * Its date would select other rows of a string column.
+     */
+    static @Nullable Object encodeValue(@Nullable Object value) {
+        Object scalar = normalizeStringValue(value);
+        return scalar instanceof LocalDateTime ? formatText(scalar) : scalar;
+    }
+
     public static boolean hasIntegerForm(String text) {
         return INTEGER.matcher(text).matches();
     }

@@ -19,7 +19,7 @@ public record ChunkColumns(
     /** The upper limit of the size in UTF-8 of one label or other string. */
     public static final int MAX_LABEL_BYTES = 1024;
 
-    /** Returns these columns after {@link AttributeScalars#normalizeValue}, without which NaN would be sent as a string. */
+    /** Returns these columns after {@link AttributeScalars#encodeValue}, without which NaN would be sent as a string. */
     public ChunkColumns normalizeValues() {
         if (attributes == null) {
             return this;
@@ -34,13 +34,13 @@ public record ChunkColumns(
         return new AbstractList<@Nullable Object>() {
             @Override
             public @Nullable Object get(int index) {
-                return AttributeScalars.normalizeValue(values.get(index));
+                return AttributeScalars.encodeValue(values.get(index));
             }
 
             @Override
             public Iterator<@Nullable Object> iterator() {
                 return values.stream()
-                        .<@Nullable Object>map(AttributeScalars::normalizeValue)
+                        .<@Nullable Object>map(AttributeScalars::encodeValue)
                         .iterator();
             }
 

@@ -23,11 +23,11 @@ public record ColumnValues(@JsonValue JsonNode json) {
         }
     }
 
-    /** Converts strings, integers, {@link LocalDate}s and nulls, and other values as an import does. */
+    /** Converts strings, integers, {@link LocalDate}s and nulls, and other values as an import into a string column does. */
     public static ColumnValues fromMap(Map<String, ?> values) {
         ObjectNode json = ApiJson.MAPPER.createObjectNode();
         values.forEach(
-                (name, value) -> json.set(name, ApiJson.MAPPER.valueToTree(AttributeScalars.normalizeValue(value))));
+                (name, value) -> json.set(name, ApiJson.MAPPER.valueToTree(AttributeScalars.encodeValue(value))));
         return new ColumnValues(json);
     }
 }

@@ -3,7 +3,10 @@ package org.gngtree.api;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.LocalDate;
+import java.time.temporal.Temporal;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +45,24 @@ public record Filter(@JsonValue JsonNode json) {
         return text == null ? null : fromJson(text);
     }
 
-    /** Converts nested maps and collections of strings, integers, booleans and {@link LocalDate}s. */
+    /** Converts nested maps and collections of strings, integers, booleans and {@link LocalDate}s. A timestamp becomes the text that a string column stores. */
     public static Filter fromMap(Map<String, ?> conditions) {
-        return new Filter(ApiJson.MAPPER.valueToTree(conditions));
+        return new Filter(ApiJson.MAPPER.valueToTree(encodeTimestamps(conditions)));
+    }
+
+    private static @Nullable Object encodeTimestamps(@Nullable Object node) {
+        if (node instanceof Map<?, ?> map) {
+            Map<Object, @Nullable Object> encoded = new LinkedHashMap<>();
+            map.forEach((name, value) -> encoded.put(name, encodeTimestamps(value)));
+            return encoded;
+        } else if (node instanceof Collection<?> values) {
+            return values.stream()
+                    .<@Nullable Object>map(Filter::encodeTimestamps)
+                    .toList();
+        } else if (node instanceof Object[] values) {
+            return encodeTimestamps(Arrays.asList(values));
+        }
+        return node instanceof Temporal ? AttributeScalars.encodeValue(node) : node;
     }
 
     public static Filter createEqual(String column, Object value) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,9 +16,11 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.AttributeDefinition.Type;
+import org.gngtree.api.AttributeScalars;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.client.DatasetImport;
@@ -50,6 +53,23 @@ class EqualValuesIT extends ImportFixture {
 
         assertStoredTable(0);
         assertStoredTable(3);
+    }
+
+    @Test
+    void zonedMidnightIsSentAsTheTextOfAStringColumn() {
+        ZonedDateTime midnight = ZonedDateTime.parse("2020-01-01T00:00-05:00[America/New_York]");
+        String stored = "2020-01-01T05:00:00Z";
+
+        assertThat(AttributeScalars.convertValue(AttributeDefinition.Type.STRING, midnight))
+                .isEqualTo(stored);
+        assertThat(Filter.createIn("captured", List.of(midnight)))
+                .isEqualTo(Filter.createIn("captured", List.of(stored)));
+        assertThat(ColumnValues.fromMap(Map.of("captured", midnight)))
+                .isEqualTo(ColumnValues.fromMap(Map.of("captured", stored)));
+        assertThat(new ChunkColumns(null, Map.of("captured", List.of(midnight)))
+                        .normalizeValues()
+                        .attributes())
+                .containsEntry("captured", List.of(stored));
     }
 
     @Test
