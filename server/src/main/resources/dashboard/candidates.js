@@ -4,7 +4,7 @@ import { callApi, getDatasetPath } from './api.js';
 import { createElement, createNote, createTable } from './dom.js';
 import { describeRows, formatCount, formatSeconds } from './format.js';
 
-/** Returns the `version` that answered, and the elements of the answer as `content`. The node reads `file`. */
+/** Returns the `version` and the `revision` that answered, and the elements of the answer as `content`. The node reads `file`. */
 export async function searchCandidates(dataset, file, options, signal) {
   const decodePath = getDatasetPath(dataset, `decode-vectors?file=${encodeURIComponent(file.name)}`);
   const { vectors, messages } = await callApi(decodePath, await readFile(file), signal);
@@ -18,6 +18,7 @@ export async function searchCandidates(dataset, file, options, signal) {
   ], answer.candidates);
   return {
     version: answer.version,
+    revision: answer.revision,
     content: [createNote(summary), ...messages.map(createNote), createElement('div', { className: 'scroll' }, table)],
   };
 }

@@ -7,10 +7,10 @@ import { describeRows, formatCount, formatSeconds } from './format.js';
 /** The most hits that the page requests for a range query, and lists for any query. */
 export const MAX_HIT_COUNT = 1000;
 
-/** Returns the `version` that answered, and the elements of the answer as `content`. */
+/** Returns the `version` and the `revision` that answered, and the elements of the answer as `content`. */
 export async function searchHits(dataset, query, signal) {
   const answer = await fetchAnswer(getDatasetPath(dataset, 'query'), query, signal);
-  return { version: answer.version, content: createContent(query, answer) };
+  return { version: answer.version, revision: answer.revision, content: createContent(query, answer) };
 }
 
 /** A full page of a radius query holds the smallest ids. As many nearest neighbours are then all within the radius. */

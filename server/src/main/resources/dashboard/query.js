@@ -14,7 +14,7 @@ const fields = form.elements;
 /** The selection of datasets.js. It has only a typed `dataset`, if any, until the datasets are listed. */
 let target = {};
 
-/** The pending or displayed search: its abort `controller` and, once answered, its `version`. */
+/** The pending or displayed search: its abort `controller` and, once answered, its `version` and `revision`. */
 let search = null;
 
 export function setQueryTarget(newTarget) {
@@ -42,7 +42,9 @@ function includesUnindexed() {
 
 function showWarning() {
   const { problem, pinnedVersion, latestVersion, status } = target;
-  if (includesUnindexed() && !problem?.endsWith('does not exist.')) {
+  if (search?.revision < status?.revision) {
+    showMessage('query-warning', 'Rows were imported, deleted or corrected since this answer. Search again.');
+  } else if (includesUnindexed() && !problem?.endsWith('does not exist.')) {
     showMessage('query-warning', '');
   } else if (pinnedVersion < latestVersion) {
     showMessage('query-warning', `Searches use version ${pinnedVersion}, but the latest is version ${latestVersion}.`);
@@ -118,11 +120,11 @@ async function submitQuery(event) {
   setContent('answer', createNote('Searching…'));
   try {
     const query = readQuery();
-    const { version, content } = await (query.group_by
+    const { version, revision, content } = await (query.group_by
       ? searchCandidates(target.dataset, fields.print.files[0], query, signal)
       : searchHits(target.dataset, query, signal));
     signal.throwIfAborted();
-    search.version = version;
+    Object.assign(search, { version, revision });
     setContent('answer', ...content);
     showWarning();
   } catch (error) {

@@ -21,19 +21,28 @@ let view = null;
 /** Shows the root of the version that datasets.js has selected, unless that version is on display. */
 export function showTree(target) {
   const key = target.problem ?? `${target.dataset}/${target.version}/${target.tree_digest}`;
+  setContent('tree-title', target.problem ?? `${target.dataset}, version ${target.version}. ${describeCounts(target)}; click a tile to descend.`);
   if (key === shownKey) {
     return;
   }
   shownKey = key;
   view?.controller.abort();
   view = null;
-  setContent('tree-title', target.problem ?? `${target.dataset}, version ${target.version}. Area shows rows; click a tile to descend.`);
   setContent('tree-path');
   setContent('tree-map', target.problem ? null : createNote('Loading…'));
   setContent('tree-details');
   if (!target.problem) {
     showNode(target, []);
   }
+}
+
+/** A tree never changes. The dataset's counts show how many rows the latest version has lost, but not an earlier one. */
+function describeCounts({ isLatest, row_count: rowCount, status }) {
+  if (!isLatest) {
+    return 'Area shows rows, including any deleted since the build';
+  }
+  const lostCount = rowCount + (status.unindexed_row_count ?? 0) - status.row_count;
+  return lostCount > 0 ? `Area shows rows, including ${formatCount(lostCount)} deleted or removed since the build` : 'Area shows rows';
 }
 
 /** Waits for a pending request, repeats a failed one, or reads the workers of the shown node again, since they can change. */

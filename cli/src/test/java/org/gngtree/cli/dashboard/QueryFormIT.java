@@ -54,7 +54,6 @@ class QueryFormIT extends DashboardFixture {
     }
 
     @Test
-    @ExpectedToFail("K771: an answer stays unmarked after a deletion or correction")
     void marksAnAnswerOnceItsRevisionIsOutdated() throws InterruptedException {
         openForm();
         api.setReply("runQuery", "{version: 1, revision: 1, ids: [7], squared_distances: [0.25]}");
@@ -68,7 +67,6 @@ class QueryFormIT extends DashboardFixture {
     }
 
     @Test
-    @ExpectedToFail("K771: the tree does not say that its counts include deleted rows")
     void marksATreeThatCountsDeletedRows() throws InterruptedException {
         api.setDatasets(EDITED_DATASET);
         openForm();
