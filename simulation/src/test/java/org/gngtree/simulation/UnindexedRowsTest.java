@@ -293,10 +293,14 @@ class UnindexedRowsTest {
         });
     }
 
-    @Test
-    @ExpectedToFail("K609: the build that a query submits retires a version")
-    void queryRetiresNoVersion() {
-        ScriptedCluster scripted = createSmallCluster();
+    @ParameterizedTest(name = "feature level {0}")
+    @ValueSource(ints = {1, 2})
+    void queryRetiresNoVersion(int level) {
+        ScriptedCluster scripted = createSmallCluster((descriptor, settings, runtime, log) -> {
+            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, new FeatureLevels(1, level));
+            node.start();
+            return node.getApi();
+        });
         Client caller = scripted.client;
         QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
         scripted.runUnchecked(() -> {
@@ -314,7 +318,7 @@ class UnindexedRowsTest {
                             .requireDataset(DATASET)
                             .versions())
                     .map(Version::number)
-                    .contains(1L);
+                    .isEqualTo(level == 1 ? List.of(1L) : List.of(1L, 2L));
         });
     }
 

@@ -233,7 +233,8 @@ public record Build(
             boolean labelled,
             long rowCount,
             long submitEpochMillis,
-            @Nullable Long revision) {
+            @Nullable Long revision,
+            @Nullable Boolean provisional) {
         /** Returns the revision up to which the build omits deleted rows. */
         public long resolveRevision() {
             return Objects.requireNonNullElse(revision, 0L);

@@ -8,6 +8,7 @@ import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.core.gng.TreeParameters;
@@ -54,7 +55,7 @@ public final class BuildCommands {
         return build;
     }
 
-    /** Queues a build of the dataset's present rows and returns its id. */
+    /** Queues a build of the dataset's present rows and returns its id. See {@link Version} for {@code provisional}. */
     public record SubmitBuild(
             String key,
             String dataset,
@@ -62,7 +63,8 @@ public final class BuildCommands {
             int leafSize,
             int partitionCount,
             ExecutionPlan plan,
-            long submitEpochMillis)
+            long submitEpochMillis,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable Boolean provisional)
             implements Command {
         /** Fills in the defaults of a checked {@code request}. */
         public static SubmitBuild fromRequest(
@@ -74,7 +76,12 @@ public final class BuildCommands {
                     Objects.requireNonNullElse(request.leafSize(), BuildRequest.DEFAULT_LEAF_SIZE),
                     Objects.requireNonNullElse(request.partitions(), 0),
                     Objects.requireNonNullElse(request.plan(), ExecutionPlan.DEFAULT),
-                    submitEpochMillis);
+                    submitEpochMillis,
+                    null);
+        }
+
+        public SubmitBuild markProvisional() {
+            return new SubmitBuild(key, dataset, seed, leafSize, partitionCount, plan, submitEpochMillis, true);
         }
 
         @Override
@@ -102,7 +109,8 @@ public final class BuildCommands {
                     input.hasLabels(),
                     input.countRows(),
                     submitEpochMillis,
-                    editor.findDatasetRevision(dataset));
+                    editor.findDatasetRevision(dataset),
+                    provisional);
             Build.Progress progress = new Build.Progress(0, BuildPhase.QUEUED.getName(), null, Map.of());
             long id = editor.allocateId();
             editor.putBuild(new Build(
@@ -162,7 +170,12 @@ public final class BuildCommands {
             if (build.version() == null) {
                 Dataset dataset = editor.getBase()
                         .requireDataset(build.specification().dataset())
-                        .appendVersion(editor.getBase().computeNumberFloor(), buildId, shards.size(), treeDigest);
+                        .appendVersion(
+                                editor.getBase().computeNumberFloor(),
+                                buildId,
+                                shards.size(),
+                                treeDigest,
+                                build.specification().provisional());
                 editor.putBlob(manifest);
                 shards.forEach(editor::putBlob);
                 editor.putDataset(dataset);

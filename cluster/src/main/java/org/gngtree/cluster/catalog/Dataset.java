@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
@@ -126,21 +125,42 @@ public record Dataset(
                 name, dimension, input, retainedVersionCount, lastVersionNumber, versions, newSchedule, pinnedVersions);
     }
 
-    Dataset appendVersion(long numberFloor, long buildId, int shardCount, String treeDigest) {
+    Dataset appendVersion(
+            long numberFloor, long buildId, int shardCount, String treeDigest, @Nullable Boolean provisional) {
         long number = Math.max(lastVersionNumber, numberFloor) + 1;
         List<Version> allVersions = new ArrayList<>(versions);
-        allVersions.add(new Version(number, buildId, shardCount, treeDigest));
+        allVersions.add(new Version(number, buildId, shardCount, treeDigest, provisional));
         return new Dataset(name, dimension, input, retainedVersionCount, number, allVersions, schedule, pinnedVersions)
                 .retainVersions(retainedVersionCount);
     }
 
+    /** Returns whether one more version that is not provisional would retire another. */
+    public boolean isRetentionFull() {
+        return appendVersion(0, Version.NONE.buildId(), 0, "", null).versions.size() <= versions.size();
+    }
+
+    /** Retires each unpinned version that has {@code count} later ones. A provisional version counts only against other provisional ones. */
     Dataset retainVersions(int count) {
-        List<Version> retained = IntStream.range(0, versions.size())
-                .filter(index -> index >= versions.size() - count
-                        || pinnedVersions.contains(versions.get(index).number()))
-                .mapToObj(versions::get)
-                .toList();
-        return new Dataset(name, dimension, input, count, lastVersionNumber, retained, schedule, pinnedVersions);
+        List<Version> retained = new ArrayList<>();
+        int laterCount = 0;
+        int laterRegularCount = 0;
+        for (Version version : versions.reversed()) {
+            boolean isRegular = version.provisional() == null;
+            if ((isRegular ? laterRegularCount : laterCount) < count || pinnedVersions.contains(version.number())) {
+                retained.add(version);
+            }
+            laterCount++;
+            laterRegularCount += isRegular ? 1 : 0;
+        }
+        return new Dataset(
+                name,
+                dimension,
+                input,
+                count,
+                lastVersionNumber,
+                List.copyOf(retained.reversed()),
+                schedule,
+                pinnedVersions);
     }
 
     /** Retires the versions that are neither among {@code numbers} nor within the retention. */

@@ -101,7 +101,8 @@ public final class DatasetCommands {
                         editor.getBase().computeNumberFloor(),
                         target.buildId(),
                         target.shardCount(),
-                        target.treeDigest());
+                        target.treeDigest(),
+                        null);
                 editor.putDataset(changed);
                 return changed.lastVersionNumber();
             });

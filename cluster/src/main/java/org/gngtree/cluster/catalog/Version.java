@@ -1,7 +1,18 @@
 package org.gngtree.cluster.catalog;
 
-/** A published tree. Its files belong to build {@code buildId}. */
-public record Version(long number, long buildId, int shardCount, String treeDigest) {
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A published tree. Its files belong to build {@code buildId}.
+ *
+ * @param provisional true if a query has submitted its build, and otherwise null; see {@link Dataset#retainVersions}
+ */
+public record Version(
+        long number,
+        long buildId,
+        int shardCount,
+        String treeDigest,
+        @Nullable Boolean provisional) {
     /** Stands for the version of a dataset that has none. No file is an input of its build. */
-    public static final Version NONE = new Version(0, -1, 0, "");
+    public static final Version NONE = new Version(0, -1, 0, "", null);
 }

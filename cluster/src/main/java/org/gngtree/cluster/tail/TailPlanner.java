@@ -12,6 +12,7 @@ import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.column.ColumnSizes;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.WorkerLatencies;
@@ -73,19 +74,23 @@ public final class TailPlanner {
                 && lastBuild.get().id() != snapshot.version().buildId()) {
             return new ApiException(ErrorCode.CONFLICT, problem + "submit a build");
         }
-        long buildId = lastBuild
-                .filter(build -> !build.state().isFinal())
-                .map(Build::id)
-                .orElseGet(() -> node.catalogClient()
-                        .submitCommand(BuildCommands.SubmitBuild.fromRequest(
-                                "unindexed/" + snapshot.generation() + "/"
-                                        + snapshot.version().number(),
-                                dataset,
-                                lastBuild
-                                        .map(Build::specification)
-                                        .map(last -> new BuildRequest(last.seed(), null, last.leafSize(), last.plan()))
-                                        .orElse(new BuildRequest(null, null, null)),
-                                node.scheduler().getEpochMillis())));
+        Optional<Long> activeBuildId =
+                lastBuild.filter(build -> !build.state().isFinal()).map(Build::id);
+        // Feature level 1 has no provisional versions, and a query must not retire another.
+        boolean hasLevel2 = catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+        if (activeBuildId.isEmpty() && !hasLevel2 && snapshot.dataset().isRetentionFull()) {
+            return new ApiException(ErrorCode.CONFLICT, problem + "submit a build");
+        }
+        var command = BuildCommands.SubmitBuild.fromRequest(
+                "unindexed/" + snapshot.generation() + "/" + snapshot.version().number(),
+                dataset,
+                lastBuild
+                        .map(Build::specification)
+                        .map(last -> new BuildRequest(last.seed(), null, last.leafSize(), last.plan()))
+                        .orElse(new BuildRequest(null, null, null)),
+                node.scheduler().getEpochMillis());
+        long buildId = activeBuildId.orElseGet(
+                () -> node.catalogClient().submitCommand(hasLevel2 ? command.markProvisional() : command));
         // The key can denote a build that has ended before the dataset's first file was imported.
         Build build = node.getCatalog().builds().get(buildId);
         if (build == null || (build.state().isFinal() && build.version() == null)) {
