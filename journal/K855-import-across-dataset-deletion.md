@@ -6,10 +6,14 @@
 
 **Cause.** The command selects its files before it opens the import, and nothing tied the commit to that dataset.
 
-**Fix.** If it has skipped a file, the command compares the dataset's generation before the commit, and aborts the import if that has changed. It compares again with the commit's reply, so a deletion between the two
-fails the command as well. The new files are then in the dataset, and repeating the command adds the others.
+**Fix.** If it has skipped a file, the command sends the dataset's `generation` with the commit, and the catalog command refuses another one. The command then aborts the import.
+At feature level 1 the command cannot carry the field, so the receiving node checks just before it proposes. The client also compares the generation of the reply, which covers that gap and an import without new files.
 
-Aborting open imports with their dataset was rejected: it misses a deletion between the selection and the opening, and needs feature level 2.
+| Option | Verdict |
+|---|---|
+| Abort open imports with their dataset | Misses a deletion between the selection and the opening |
+| The client reads the generation before the commit | The first fix. A deletion during that round trip still left the new files in a recreated dataset |
+| **A condition in the commit** | Chosen |
 
-**Test.** `ConcurrentImportIT.importThatSkipsAHeldFileIsRefusedAfterTheDatasetIsDeleted`, which fails without the fix.
-`failedImportLeavesNoRowsIfTheDatasetIsDeletedJustBeforeTheCommit` shows the remainder, and is expected to fail.
+**Tests.** `ConcurrentImportIT.importThatSkipsAHeldFileIsRefusedAfterTheDatasetIsDeleted` and `failedImportLeavesNoRowsIfTheDatasetIsDeletedJustBeforeTheCommit`,
+and `CatalogTest.refusesACommitForTheGenerationOfADeletedDataset`.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param vectorDigest identifies the stored vectors, whatever their chunks; null for rows that were sent from memory or
  *     imported before release 0.5.0
  * @param columnDigest likewise for the labels and attributes; also null if there are none
- * @param state set in replies from release 0.6.0 on, and never stored. {@code removed} is true only for {@link FileState#REMOVED}
+ * @param state set in replies from release 0.6.0 on, and never stored. {@code removed} is true only for {@link FileState#REMOVED} and {@link FileState#REMOVED_BEFORE_EDIT}
  */
 public record FileIdentity(
         long id,
@@ -87,6 +87,10 @@ public record FileIdentity(
 
     public FileIdentity withState(FileState newState) {
         return new FileIdentity(id, name, removed, fingerprint, chunks, vectorDigest, columnDigest, newState);
+    }
+
+    public FileIdentity withChunks(List<ChunkChecksums> newChunks) {
+        return new FileIdentity(id, name, removed, fingerprint, newChunks, vectorDigest, columnDigest, state);
     }
 
     public FileState resolveState() {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another command commits while a command's import is open, after the selection of its files. */
 class ConcurrentImportIT extends ImportFixture {
@@ -122,7 +121,6 @@ class ConcurrentImportIT extends ImportFixture {
     }
 
     @Test
-    @ExpectedToFail("K855: a dataset that is deleted just before the commit gets the new files of a command that fails")
     void failedImportLeavesNoRowsIfTheDatasetIsDeletedJustBeforeTheCommit() throws IOException {
         runImport(writeFile("1.csv", formatRows(0, 100))).assertSuccess();
         writeFile("2.csv", formatRows(100, 150));

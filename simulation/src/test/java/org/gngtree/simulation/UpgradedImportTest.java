@@ -115,6 +115,7 @@ class UpgradedImportTest {
                                 null,
                                 null,
                                 null,
+                                null,
                                 null)));
     }
 

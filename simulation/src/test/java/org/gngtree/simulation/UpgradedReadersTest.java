@@ -72,7 +72,7 @@ class UpgradedReadersTest {
                         begin.dimension(),
                         begin.maxChunkRowCount(),
                         begin.files(),
-                        new Import.Options(1, true, RowSchema.NONE, null, earlierReaderVersion, null, null, null))
+                        new Import.Options(1, true, RowSchema.NONE, null, earlierReaderVersion, null, null, null, null))
                 : command;
     }
 }

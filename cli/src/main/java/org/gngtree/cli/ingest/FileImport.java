@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
@@ -87,8 +86,8 @@ public final class FileImport {
                             selection,
                             fingerprints,
                             existing.orElse(null));
-            // A deletion can also fall between the last check and the commit.
-            checkSkippedFiles(selection, existing.orElse(null), () -> Optional.of(status));
+            // No commit has checked the generation if all files are skipped, and at feature level 1 not atomically.
+            checkSkippedFiles(selection, existing.orElse(null), status);
             List<MatchedFile> matchedFiles = new ArrayList<>(selection.getSkippedFiles());
             matchedFiles.addAll(Objects.requireNonNullElse(status.matchedFiles(), List.of()));
             selection.getMessages().forEach(console::printMessage);
@@ -124,19 +123,15 @@ public final class FileImport {
                         files,
                         fingerprints,
                         selection::getRecordedName,
-                        createCommitRequest(selection),
-                        () -> checkSkippedFiles(selection, original, this::findDataset))
+                        createCommitRequest(selection, original))
                 .completeImport();
     }
 
-    /** Throws if files were skipped for those of {@code original}, and {@code reader} shows that this dataset has been deleted. */
-    private void checkSkippedFiles(
-            FileSelection selection, @Nullable DatasetStatus original, Supplier<Optional<DatasetStatus>> reader) {
+    /** Throws if files were skipped for those of {@code original}, and {@code current} shows that this dataset has been deleted. */
+    private void checkSkippedFiles(FileSelection selection, @Nullable DatasetStatus original, DatasetStatus current) {
         if (original != null
                 && !selection.getSkippedFiles().isEmpty()
-                && reader.get()
-                        .filter(current -> current.generation() == original.generation())
-                        .isEmpty()) {
+                && current.generation() != original.generation()) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     "dataset '%s' was deleted during the import, which had skipped %d files because of it; repeat the command"
@@ -146,12 +141,14 @@ public final class FileImport {
         }
     }
 
-    private CommitRequest createCommitRequest(FileSelection selection) {
-        return settings.replaceBy() == null || settings.replacesSkippedRows()
+    private CommitRequest createCommitRequest(FileSelection selection, @Nullable DatasetStatus original) {
+        List<Long> skippedFileIds =
+                selection.getSkippedFiles().stream().map(MatchedFile::fileId).toList();
+        return original == null || skippedFileIds.isEmpty()
                 ? CommitRequest.DEFAULT
-                : new CommitRequest(selection.getSkippedFiles().stream()
-                        .map(MatchedFile::fileId)
-                        .toList());
+                : new CommitRequest(
+                        settings.replaceBy() == null || settings.replacesSkippedRows() ? null : skippedFileIds,
+                        original.generation());
     }
 
     private void reportMatches(List<MatchedFile> files, int inputCount) {

@@ -41,11 +41,11 @@ final class ResumableImport {
     private final List<String> names;
     private final ImportRequest request;
     private final CommitRequest commitRequest;
-    private final Runnable commitCheck;
+
     private String key;
     private ImportSession session;
 
-    /** Opens an import of {@code files}, or finds the open one. {@code getName} returns the name that the dataset records, and {@code commitCheck} can refuse the commit. */
+    /** Opens an import of {@code files}, or finds the open one. {@code getName} returns the name that the dataset records. */
     ResumableImport(
             GngTreeClient client,
             Console console,
@@ -53,9 +53,7 @@ final class ResumableImport {
             VectorFiles files,
             FileFingerprints fingerprints,
             Function<InputFile, String> getName,
-            CommitRequest commitRequest,
-            Runnable commitCheck) {
-        this.commitCheck = commitCheck;
+            CommitRequest commitRequest) {
         this.commitRequest = commitRequest;
         this.client = client;
         this.console = console;
@@ -130,7 +128,6 @@ final class ResumableImport {
         } else {
             transfer.uploadChunks();
         }
-        commitCheck.run();
         return client.commitImport(session.id(), transfer.getChunkCount(), commitRequest);
     }
 

@@ -24,6 +24,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(ImportCommands.DeclareImportSchema.class),
     @JsonSubTypes.Type(ImportCommands.AddChunks.class),
     @JsonSubTypes.Type(ImportCommands.DropChunks.class),
+    @JsonSubTypes.Type(ImportCommands.RecordChecksums.class),
     @JsonSubTypes.Type(ImportCommands.CommitImport.class),
     @JsonSubTypes.Type(ImportCommands.AcknowledgeImport.class),
     @JsonSubTypes.Type(ImportCommands.AbortImport.class),

@@ -98,8 +98,12 @@ final class FileAdmission {
 
     /** Returns the identity that {@code file} has if it is appended next. */
     private FileIdentity identifyFile(PendingFile file) {
-        return file.toInputFile(input.lastFileId() + appendedFiles.size() + 1, 0, 0)
+        FileIdentity identity = file.toInputFile(input.lastFileId() + appendedFiles.size() + 1, 0, 0)
                 .toIdentity();
+        return Optional.ofNullable(source.options().comparedChecksums())
+                .map(checksums -> checksums.get(file.name()))
+                .map(identity::withChunks)
+                .orElse(identity);
     }
 
     /** An erased file cannot be removed, so it yields its path to a file that was appended despite it. */
@@ -173,8 +177,27 @@ final class FileAdmission {
                     equalFiles.getFirst().id()));
             return false;
         }
+        equalFiles.stream()
+                .max(Comparator.comparingLong(FileIdentity::id))
+                .ifPresent(removed -> checkReturn(file, removed));
         indexFile(file);
         return true;
+    }
+
+    /** Throws if {@code file} could restore what an edit was meant to delete or correct in {@code removed}. Other columns make it an edited copy. */
+    private void checkReturn(FileIdentity file, FileIdentity removed) {
+        if (removed.state() == FileState.REMOVED_BEFORE_EDIT
+                && (file.columnDigest() == null || removed.columnDigest() == null || hasSameColumns(file, removed))) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "%s: equals file %d of dataset %s. That file %s. Pass --skip-imported to omit it. To append these rows nevertheless, %s"
+                            .formatted(
+                                    file.name(),
+                                    removed.id(),
+                                    source.dataset(),
+                                    removed.resolveState().formatPredicate(),
+                                    FileIdentity.FORCED_IMPORT_ADVICE));
+        }
     }
 
     private void indexFile(FileIdentity file) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
 import org.gngtree.api.MatchedFile;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,16 @@ public record Import(
                                 .collect(Collectors.toSet());
     }
 
+    /** Returns the files whose identity the commit checks, each with row ids from 0, or nothing if the import is incomplete. */
+    public List<InputFile> listCheckedFiles() {
+        return !hasPendingFiles() || files.allowsDuplicates()
+                ? List.of()
+                : PendingFile.listFiles(this).stream()
+                        .filter(PendingFile::hasIdentity)
+                        .map(file -> file.toInputFile(0, 0, 0))
+                        .toList();
+    }
+
     private boolean hasPendingFiles() {
         return state == State.OPEN && (labels.isEmpty() || labels.keySet().equals(chunks.keySet()));
     }
@@ -130,6 +141,17 @@ public record Import(
     Import withOptions(Options newOptions) {
         return new Import(
                 id, dataset, dimension, maxChunkRowCount, files, state, chunks, labels, newOptions, null, null, null);
+    }
+
+    /** Throws if {@code generation} is set, and the dataset that had it is deleted in {@code catalog}. */
+    public void checkGeneration(Catalog catalog, @Nullable Long generation) {
+        if (generation != null
+                && (!catalog.datasets().containsKey(dataset) || catalog.getGeneration(dataset) != generation)) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "dataset '" + dataset
+                            + "' was deleted during the import, which had skipped files because of it; repeat the import");
+        }
     }
 
     /** Throws if the import is committed or aborted. */
@@ -217,6 +239,7 @@ public record Import(
      *     closed, and up to catalog format 4
      * @param declaredSchema null once the import is closed, and up to catalog format 5
      * @param restoration null unless the import is an open restore
+     * @param comparedChecksums see {@link ImportCommands.RecordChecksums}
      */
     @JsonIgnoreProperties("titleWords")
     public record Options(
@@ -227,15 +250,27 @@ public record Import(
             @Nullable Integer workerReaderVersion,
             @Nullable DatasetSchema declaredSchema,
             @Nullable String replaceBy,
-            @Nullable Restoration restoration) {
-        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE, null, null, null, null, null);
+            @Nullable Restoration restoration,
+
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable
+            SortedMap<String, List<FileIdentity.ChunkChecksums>> comparedChecksums) {
+        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE, null, null, null, null, null, null);
 
         public Options(
                 long expectedRowCount,
                 boolean resumable,
                 DatasetSchema declaredSchema,
                 @Nullable Integer workerReaderVersion) {
-            this(expectedRowCount, resumable, RowSchema.NONE, null, workerReaderVersion, declaredSchema, null, null);
+            this(
+                    expectedRowCount,
+                    resumable,
+                    RowSchema.NONE,
+                    null,
+                    workerReaderVersion,
+                    declaredSchema,
+                    null,
+                    null,
+                    null);
         }
 
         public Options withReplaceBy(@Nullable String column) {
@@ -247,7 +282,8 @@ public record Import(
                     workerReaderVersion,
                     declaredSchema,
                     column,
-                    restoration);
+                    restoration,
+                    comparedChecksums);
         }
 
         public Options withRestoration(@Nullable Restoration newRestoration) {
@@ -259,7 +295,21 @@ public record Import(
                     workerReaderVersion,
                     declaredSchema,
                     replaceBy,
-                    newRestoration);
+                    newRestoration,
+                    comparedChecksums);
+        }
+
+        Options withComparedChecksums(SortedMap<String, List<FileIdentity.ChunkChecksums>> checksums) {
+            return new Options(
+                    expectedRowCount,
+                    resumable,
+                    schema,
+                    readerVersion,
+                    workerReaderVersion,
+                    declaredSchema,
+                    replaceBy,
+                    restoration,
+                    checksums.isEmpty() ? null : checksums);
         }
     }
 

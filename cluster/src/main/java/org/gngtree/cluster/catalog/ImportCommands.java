@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +138,23 @@ public final class ImportCommands {
         }
     }
 
+    /**
+     * Records, by file name, the checksums that a file of an open import has at the chunk boundaries of a known file with its vectors and without a digest.
+     * {@link FileAdmission} compares these instead of those of its own chunks.
+     */
+    @SinceLevel(FeatureLevels.LEVEL_2)
+    public record RecordChecksums(long importId, SortedMap<String, List<FileIdentity.ChunkChecksums>> checksums)
+            implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Import stored = editor.getBase().requireImport(importId);
+            if (stored.state() == Import.State.OPEN) {
+                editor.putImport(stored.withOptions(stored.options().withComparedChecksums(checksums)));
+            }
+            return 0;
+        }
+    }
+
     /** Records rows and labels of an open import. */
     public record AddChunks(long importId, List<StoredChunk> chunks) implements Command {
         @Override
@@ -213,6 +231,7 @@ public final class ImportCommands {
      * @param lastFileId used in catalog format 5 only
      * @param admitsFiles whether the schema and {@link FileAdmission} decide; null up to catalog format 5, where
      *     {@link LegacyImportRules} do
+     * @param generation see {@link org.gngtree.api.CommitRequest}
      */
     public record CommitImport(
             long importId,
@@ -220,10 +239,15 @@ public final class ImportCommands {
             @Nullable Boolean checksFileNames,
             @Nullable Boolean checksChunks,
             @Nullable Long lastFileId,
-            @Nullable Boolean admitsFiles)
+            @Nullable Boolean admitsFiles,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable Long generation)
             implements Command {
         public CommitImport(long importId, int chunkCount) {
-            this(importId, chunkCount, true, true, null, true);
+            this(importId, chunkCount, null);
+        }
+
+        public CommitImport(long importId, int chunkCount, @Nullable Long generation) {
+            this(importId, chunkCount, true, true, null, true, generation);
         }
 
         @Override
@@ -241,6 +265,7 @@ public final class ImportCommands {
                 return 0;
             }
             Import openImport = catalog.requireOpenImport(importId);
+            openImport.checkGeneration(catalog, generation);
             SortedMap<Integer, Import.Part> chunks = openImport.chunks();
             if (chunks.size() != chunkCount || (chunkCount > 0 && chunks.lastKey() != chunkCount - 1)) {
                 throw new ApiException(

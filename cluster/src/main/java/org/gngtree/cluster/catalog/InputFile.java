@@ -116,7 +116,7 @@ public record InputFile(
         return chunks.stream().mapToLong(Chunk::countLiveRows).sum();
     }
 
-    FileIdentity toIdentity() {
+    public FileIdentity toIdentity() {
         List<FileIdentity.ChunkChecksums> checksums = chunks.stream()
                 .map(chunk -> new FileIdentity.ChunkChecksums(
                         chunk.rowCount(),

@@ -85,7 +85,7 @@ public final class RestoreService {
                     .isCommitted()) {
                 ingest.parts().loadParts(request, session.id(), partCount, location);
             }
-            return ingest.imports().commitImport(request, session.id(), partCount, Set.of());
+            return ingest.imports().commitImport(request, session.id(), partCount, Set.of(), null);
         } catch (ApiException error) {
             // A concurrent attempt of the same request may have committed it.
             if (node.getCatalog().requireImport(session.id()).state().isCommitted()

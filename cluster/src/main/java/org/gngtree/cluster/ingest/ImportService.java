@@ -31,6 +31,7 @@ import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.data.RowBlock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens and commits imports. In between, {@link UploadService}, {@link FileLoader} or {@link DatasetGenerator} stores
@@ -49,9 +50,16 @@ public final class ImportService {
     private final CatalogClient catalogClient;
     private final ImportChecker checker;
     private final AdmissionService admission;
+    private final FileComparer comparer;
     private final ReplacingImports replacements;
 
-    ImportService(NodeContext node, ImportChecker checker, AdmissionService admission, ReplacingImports replacements) {
+    ImportService(
+            NodeContext node,
+            ImportChecker checker,
+            AdmissionService admission,
+            FileComparer comparer,
+            ReplacingImports replacements) {
+        this.comparer = comparer;
         this.admission = admission;
         this.replacements = replacements;
         this.checker = checker;
@@ -151,9 +159,10 @@ public final class ImportService {
 
     /**
      * Commits an import and returns its dataset. If chunks are lost, it drops them from the import and is refused. See {@link
-     * CommitRequest} for {@code skippedFileIds}.
+     * CommitRequest} for {@code skippedFileIds} and {@code generation}.
      */
-    public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount, Set<Long> skippedFileIds) {
+    public DatasetStatus commitImport(
+            ClientRequest request, long importId, int chunkCount, Set<Long> skippedFileIds, @Nullable Long generation) {
         int lostFileCount = runRecordingRefusal(request, () -> {
             int droppedFileCount = checker.dropLostChunks(importId);
             // The check has read the latest catalog.
@@ -163,7 +172,7 @@ public final class ImportService {
         try {
             new FileRegrouper(node)
                     .isolateReplacedFiles(catalogClient.getCatalog().requireImport(importId));
-            submitCommit(request, new ImportCommands.CommitImport(importId, chunkCount), skippedFileIds);
+            submitCommit(request, importId, chunkCount, skippedFileIds, generation);
         } catch (ApiException error) {
             if (lostFileCount == 0 || error.getCode() != ErrorCode.CONFLICT) {
                 throw error;
@@ -179,15 +188,23 @@ public final class ImportService {
                 .withCommitResult(admission.listMatchedFiles(catalogClient.getCatalog(), importId), deletedRowCount);
     }
 
-    private void submitCommit(ClientRequest request, ImportCommands.CommitImport commit, Set<Long> skippedFileIds) {
+    private void submitCommit(
+            ClientRequest request, long importId, int chunkCount, Set<Long> skippedFileIds, @Nullable Long generation) {
         Catalog catalog = catalogClient.getCatalog();
+        var commit = new ImportCommands.CommitImport(
+                importId, chunkCount, catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? generation : null);
         Import source = catalog.requireImport(commit.importId());
         boolean isUndecided = source.state() == Import.State.OPEN
                 && request.findRefusal(catalog).isEmpty();
         try {
             if (isUndecided) {
                 runRecordingRefusal(request, () -> {
-                    admission.checkFiles(catalog, source, commit.chunkCount());
+                    source.checkGeneration(catalog, generation);
+                    if (source.chunks().size() == chunkCount) {
+                        comparer.compareFiles(catalog, source);
+                    }
+                    Catalog compared = catalogClient.getCatalog();
+                    admission.checkFiles(compared, compared.requireImport(importId), chunkCount);
                     return true;
                 });
             }

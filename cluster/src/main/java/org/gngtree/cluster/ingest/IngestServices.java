@@ -6,6 +6,7 @@ import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.formats.storage.AllowedSources;
 
 /** The components of a node that import rows. */
@@ -27,10 +28,12 @@ public record IngestServices(
             ColumnFileStore columnStore,
             AllowedSources sources,
             ReplacingImports replacements,
-            EditCache edits) {
+            EditCache edits,
+            BlobTransfer transfer) {
         ImportChecker checker = new ImportChecker(node, store);
         AdmissionService admission = new AdmissionService(edits);
-        ImportService imports = new ImportService(node, checker, admission, replacements);
+        ImportService imports = new ImportService(
+                node, checker, admission, new FileComparer(node, new RowHasher(node, store), transfer), replacements);
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
         SourceReader sourceReader = new SourceReader(node, sources);
         UploadService uploads = new UploadService(node, imports, chunkWriter, columnStore);

@@ -185,7 +185,8 @@ public final class ClusterNode {
                 columnStore,
                 runtime.importSources(),
                 new ReplacingImports(node, transfer, editCommitter),
-                edits);
+                edits,
+                transfer);
         exports = new ExportService(node, new PartEncoder(node, transfer, edits), edits);
         api = CompositeApi.combineImplementations(
                 new NodeExportApi(node, exports, ingest),

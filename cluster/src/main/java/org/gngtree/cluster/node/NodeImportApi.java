@@ -85,7 +85,8 @@ final class NodeImportApi implements ImportApi {
                         writes.identifyImportStep("commit", importId, chunkCount),
                         importId,
                         chunkCount,
-                        Set.copyOf(skippedFileIds));
+                        Set.copyOf(skippedFileIds),
+                        request.generation());
     }
 
     @Override

@@ -57,7 +57,7 @@ final class CatalogFixture {
     /** Commits the stored chunks without checking their replicas. */
     void commitImport(long importId) {
         int chunkCount = getCatalog().requireImport(importId).chunks().size();
-        applyCommand(new ImportCommands.CommitImport(importId, chunkCount, true, null, null, true));
+        applyCommand(new ImportCommands.CommitImport(importId, chunkCount, true, null, null, true, null));
     }
 
     void setSchedule(ScheduleRequest request, long nowEpochMillis) {

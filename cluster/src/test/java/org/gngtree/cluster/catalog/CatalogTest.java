@@ -51,6 +51,41 @@ class CatalogTest {
     }
 
     @Test
+    void refusesACommitForTheGenerationOfADeletedDataset() {
+        long generation = getCatalog().getGeneration("d");
+        long importId = applyCommand(new ImportCommands.BeginImport("late", "", "d", 4, 100, Import.SourceFiles.NONE));
+        applyCommand(new ImportCommands.AddChunks(importId, List.of(createChunk(importId, 0, 8))));
+        applyCommand(new DatasetCommands.DeleteDataset("k", "d"));
+
+        assertThatThrownBy(() -> applyCommand(new ImportCommands.CommitImport(importId, 1, generation)))
+                .hasMessageContaining("was deleted during the import");
+        assertThat(getCatalog().datasets()).isEmpty();
+    }
+
+    @Test
+    void provisionalVersionsRetireOnlyEachOther() {
+        publishVersion(submitBuild("a", 1));
+        publishVersion(submitBuild("b", 1));
+        for (String key : List.of("c", "d", "e")) {
+            publishVersion(
+                    applyCommand(new BuildCommands.SubmitBuild(key, "d", 1, 16, 0, ExecutionPlan.DEFAULT, 0, true)));
+        }
+        assertThat(getCatalog().requireDataset("d").versions())
+                .map(Version::number)
+                .containsExactly(1L, 2L, 4L, 5L);
+
+        publishVersion(submitBuild("f", 1));
+        assertThat(getCatalog().requireDataset("d").versions())
+                .map(Version::number)
+                .containsExactly(2L, 5L, 6L);
+
+        publishVersion(submitBuild("g", 1));
+        assertThat(getCatalog().requireDataset("d").versions())
+                .map(Version::number)
+                .containsExactly(6L, 7L);
+    }
+
+    @Test
     void createsOneBuildPerKeyAndRefusesTheKeyWithOtherParameters() {
         assertThat(submitBuild("key", 1)).isEqualTo(submitBuild("key", 1));
         assertThatThrownBy(() -> submitBuild("key", 2)).hasMessageContaining("already used");
@@ -98,7 +133,8 @@ class CatalogTest {
         applyCommand(new DatasetCommands.RollBack("k", "d", 1, false));
         applyCommand(new DatasetCommands.SetRetention("k", "d", 1));
 
-        assertThat(getCatalog().requireDataset("d").versions()).containsExactly(new Version(3, firstId, 1, "digest"));
+        assertThat(getCatalog().requireDataset("d").versions())
+                .containsExactly(new Version(3, firstId, 1, "digest", null));
         assertThat(getCatalog().blobs())
                 .containsKey(new BuildKey(firstId, 0).getShardName(0))
                 .doesNotContainKey(new BuildKey(secondId, 0).getShardName(0));
@@ -155,7 +191,10 @@ class CatalogTest {
         long term = ReplicatedLog.TERMS_PER_EPOCH + 1;
         stateMachine.applyCommand(
                 term,
-                new LogEntry(term, 1L, new BuildCommands.SubmitBuild("k", "d", 1, 16, 0, ExecutionPlan.DEFAULT, 0))
+                new LogEntry(
+                                term,
+                                1L,
+                                new BuildCommands.SubmitBuild("k", "d", 1, 16, 0, ExecutionPlan.DEFAULT, 0, null))
                         .toBytes());
 
         assertThat(getCatalog().builds()).containsOnlyKeys(ReplicatedLog.TERMS_PER_EPOCH + 1);
@@ -173,7 +212,7 @@ class CatalogTest {
     }
 
     private long submitBuild(String key, long seed) {
-        return applyCommand(new BuildCommands.SubmitBuild(key, "d", seed, 16, 0, ExecutionPlan.DEFAULT, 0));
+        return applyCommand(new BuildCommands.SubmitBuild(key, "d", seed, 16, 0, ExecutionPlan.DEFAULT, 0, null));
     }
 
     private void publishVersion(long buildId) {
@@ -190,7 +229,7 @@ class CatalogTest {
             applyCommand(
                     new ImportCommands.AddChunks(importId, List.of(createChunk(importId, index, rowCounts[index]))));
         }
-        applyCommand(new ImportCommands.CommitImport(importId, rowCounts.length, true, null, null, true));
+        applyCommand(new ImportCommands.CommitImport(importId, rowCounts.length, true, null, null, true, null));
     }
 
     private static StoredChunk createChunk(long importId, int index, int rowCount) {

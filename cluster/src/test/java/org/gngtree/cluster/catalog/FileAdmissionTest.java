@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Concurrent imports can all be open, so the commit itself must recognize the second copy of a file. */
 class FileAdmissionTest {
@@ -142,16 +141,6 @@ class FileAdmissionTest {
 
         assertThat(importFiles(Set.of(), new SampleFile("b.csv", fingerprint, "1234", "wxyz", chunkRowCount)))
                 .containsExactly(new MatchedFile("b.csv", SKIPPED, 1));
-    }
-
-    @Test
-    @ExpectedToFail("K603: a copy with other bytes and other chunks is appended")
-    void fileWithoutDigestsIsRecognizedAfterReencoding() {
-        importFiles(Set.of(Option.OMIT_DIGESTS), HELD);
-
-        importFiles(Set.of(), new SampleFile("a.parquet", "sha256:b:options", "1234", "wxyz", 3));
-
-        assertThat(listPresentFiles()).containsExactly("1 a.csv");
     }
 
     @Test

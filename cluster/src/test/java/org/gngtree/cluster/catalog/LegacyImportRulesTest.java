@@ -45,8 +45,8 @@ class LegacyImportRulesTest {
     @Test
     void releasedEntryAppendsOtherContentsOfPresentFile() {
         commitImport(storeFile(false));
-        fixture.applyCommand(
-                new ImportCommands.CommitImport(storeFile("f2", false, RowSchema.NONE), 1, null, null, null, null));
+        fixture.applyCommand(new ImportCommands.CommitImport(
+                storeFile("f2", false, RowSchema.NONE), 1, null, null, null, null, null));
 
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(20);
     }
@@ -115,10 +115,10 @@ class LegacyImportRulesTest {
         long unrelatedId = storeFile("unrelated", true, RowSchema.NONE);
         commitImport(storeFile(true));
 
-        assertThatThrownBy(
-                        () -> fixture.applyCommand(new ImportCommands.CommitImport(delayedId, 1, true, null, 1L, null)))
+        assertThatThrownBy(() ->
+                        fixture.applyCommand(new ImportCommands.CommitImport(delayedId, 1, true, null, 1L, null, null)))
                 .hasMessageContaining("conflicts with a file");
-        fixture.applyCommand(new ImportCommands.CommitImport(unrelatedId, 1, true, null, 1L, null));
+        fixture.applyCommand(new ImportCommands.CommitImport(unrelatedId, 1, true, null, 1L, null, null));
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(30);
     }
 
@@ -154,12 +154,12 @@ class LegacyImportRulesTest {
                 4,
                 100,
                 files,
-                new Import.Options(10, true, schema, null, null, null, null, null)));
+                new Import.Options(10, true, schema, null, null, null, null, null, null)));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
         return importId;
     }
 
     private void commitImport(long importId) {
-        fixture.applyCommand(new ImportCommands.CommitImport(importId, 1, true, null, null, null));
+        fixture.applyCommand(new ImportCommands.CommitImport(importId, 1, true, null, null, null, null));
     }
 }

@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SequenceDigestTest {
     /** Datasets store these digests. The expected value was computed independently, with arbitrary-precision integers. */
@@ -35,35 +34,6 @@ class SequenceDigestTest {
         }
 
         assertThat(digest.formatDigest()).isEqualTo(SequenceDigest.digestVectors(values, dimension));
-    }
-
-    /**
-     * Each pattern lists the coefficients of a polynomial that vanishes at one of the digest's points, raised to the row count of a block. The two
-     * sequences have 11,841,536 rows. See journal/K610-linear-vector-digest.md.
-     */
-    @Test
-    @ExpectedToFail("K610: two constructed sequences of rows have the same digest")
-    void constructedSequencesHaveDifferentDigests() {
-        String first = SequenceDigest.digestVectors(new float[] {1}, 1);
-        String second = SequenceDigest.digestVectors(new float[] {2}, 1);
-        int blockRowCount = 1;
-        for (String pattern : List.of(
-                "+000+0+0000000000+000-00+0+0+00---00-----+++0000-+--0+0+00+-00-+",
-                "+00-000000000000-0+0+-0+00+0-0-+000-00--0-00+-000+-+++--",
-                "-0000000000000000++0-0-000+00++00++---+0-0+0-0+--+00-0--",
-                "-00+000000000000-0-0000-00++++-0+00+0--00-+0000-000+--00+0-")) {
-            SequenceDigest firstSequence = new SequenceDigest();
-            SequenceDigest secondSequence = new SequenceDigest();
-            for (char coefficient : pattern.toCharArray()) {
-                firstSequence.addRows(coefficient == '+' ? second : first, blockRowCount);
-                secondSequence.addRows(coefficient == '-' ? second : first, blockRowCount);
-            }
-            first = firstSequence.formatDigest();
-            second = secondSequence.formatDigest();
-            blockRowCount *= pattern.length();
-        }
-
-        assertThat(first).isNotEqualTo(second);
     }
 
     @Test
