@@ -24,7 +24,9 @@ Such ids now count as a [gap](K732-split-chunk-loses-rows.md), from the first to
 
 **Cost.** The rows count as deleted, not as removed. Their chunks are checksummed during the decision.
 
-**Remainder.** A chunk without a successor that is lost at the decision is not examined, because a deletion must read its rows. If a copy of it appears later, the old values return.
+**A lost chunk.** At first a chunk that was lost at the decision was not examined, because a deletion must read its rows. A copy that appeared later had the old values. Such a chunk is now treated like one whose successors
+lack rows: the decision fails with 409, and `--accept-missing-rows` replaces the chunk by what the successors have, which can be nothing. A late copy is then an orphaned file.
+So a restore from before the correction and the removal of a file always needs that option, where `remove-file` used to do. Deciding again when the copy appears was rejected, since a read could come first.
 
-**Tests.** `LostDeletionTest.rowsOfARemovedFileDoNotReturnWithTheirOldValues` and `deletedRowsWhoseCorrectionIsErasedDoNotReturn`, and `ChangedWorkersRestoreTest.pieceWithErasedOldValuesCountsAsMissing`.
-`ChangedWorkersRestoreTest.lateCopyOfARemovedChunkDoesNotReturnItsOldValues` shows the remainder, and is expected to fail. The late worker must be one that the catalog does not list as a holder, since the decision waits for those.
+**Tests.** `LostDeletionTest.rowsOfARemovedFileDoNotReturnWithTheirOldValues` and `deletedRowsWhoseCorrectionIsErasedDoNotReturn`, and `ChangedWorkersRestoreTest.pieceWithErasedOldValuesCountsAsMissing`
+and `lateCopyOfARemovedChunkDoesNotReturnItsOldValues`. Its late worker must be one that the catalog does not list as a holder, since the decision waits for those.

@@ -13,6 +13,6 @@ edit's release. The status lists it in `blocking_imports`. After an abort its fi
 before it proposes, so it works at feature level 1.
 
 **Cost.** The cluster keeps no filter, so an unrelated import of that dataset delays the confirmation too: until it ends, or has been idle for 6 hours.
-Aborting such imports automatically was rejected, since it would discard the work of a running one. If an import that has the row commits, its copy is a new row (K602).
+Aborting such imports automatically was rejected, since it would discard the work of a running one. The edit itself now aborts an import that has the row ([K602](K602-deletion-misses-rows.md)).
 
 **Test.** `ErasureTest.openImportBlocksTheErasureUntilItsChunksAreDeleted`, which fails without the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** The entry omits `filter`. Its SHA-256 was rejected, because a person's number can be guessed. No other parameter of a route holds a column value, apart from the
 file names that docs/deletion.md excepts. Entries that 0.5.0 has written stay. The same report found a digest of the filter in the catalog, which is
-[K870](K870-filter-digest.md) and still open.
+[K870](K870-filter-digest.md) .
 
 **Cost.** The log no longer shows that a row read had a filter.
 

@@ -69,7 +69,7 @@ its rows. Otherwise every reader has the corrections already.
 
 ## Limits
 
-Rows without labels cannot get one, since a version states whether it has labels. A restored catalog can serve removed rows with their old values ([K520](K520-removed-corrected-rows.md)).
+Rows without labels cannot get one, since a version states whether it has labels. A restored catalog withholds removed rows whose corrected values are erased ([K520](K520-removed-corrected-rows.md)).
 
 ## Measurements
 

@@ -34,15 +34,9 @@ Only two facts must be stored, in `DatasetEdits.recordedStates`: that a removed 
 That was not measured. An unreadable edit file counts as a correction of its whole range, so that imports and removals still work.
 A manifest with a state has format 2, which 0.5.0 refuses. At level 1 the text of a recorded refusal can differ between nodes of the two releases.
 
-## What remains
+## Later changes
 
-These were analysed, and not attempted.
-
-| Id | Obstacle |
-|---|---|
-| K602: a deletion does not reach a removed file that no version has | Its columns are erased, and the cluster keeps no filter. The only way is to treat every such file as `deleted` after any later deletion. With daily deletions, no removed file could be imported again without `--allow-duplicates`, and `--replace` could not return to an earlier version |
-| K603: a re-encoded copy of a file without a digest is appended | The leader would have to read every older chunk once, and record its digest, also within merged records |
-| K610: the vector digest is linear | A product of matrices would concatenate too, but each stored file would need the second digest, as for K603 |
+[K602](K602-deletion-misses-rows.md) added the state `removed_before_edit`, in which a copy is refused. [K603](K603-reencoded-copy.md) and [K610](K610-linear-vector-digest.md) read the rows where the digests cannot decide.
 
 ## Tests
 

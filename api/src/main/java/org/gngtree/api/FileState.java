@@ -13,7 +13,9 @@ public enum FileState {
     /** No row is left: all are deleted, or the file was removed after an edit that may have deleted some. A copy is skipped. */
     DELETED,
     /** Removed without an edit. A copy is appended. */
-    REMOVED;
+    REMOVED,
+    /** Removed and erased before a deletion or correction, which could not examine its rows. A copy is refused. */
+    REMOVED_BEFORE_EDIT;
 
     public boolean hasRows() {
         return this == PRESENT || this == CORRECTED || this == PARTLY_DELETED;
@@ -28,6 +30,7 @@ public enum FileState {
             case REMOVED_AFTER_CORRECTION -> "was removed after a correction of its rows";
             case DELETED -> "has no rows left, because they were deleted or it was removed after an edit";
             case REMOVED -> "was removed";
+            case REMOVED_BEFORE_EDIT -> "was removed before a deletion or correction, which may concern its rows";
         };
     }
 }

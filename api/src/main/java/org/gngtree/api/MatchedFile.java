@@ -17,7 +17,7 @@ public record MatchedFile(
     /** Returns the result for the file {@code name}, which equals {@code original} and is not appended. */
     public static MatchedFile createSkipped(String name, FileIdentity original) {
         FileState state = original.resolveState();
-        return state == FileState.REMOVED
+        return original.removed()
                 ? new MatchedFile(name, Outcome.SKIPPED_AS_REMOVED, original.id())
                 : new MatchedFile(name, Outcome.SKIPPED, original.id(), state == FileState.PRESENT ? null : state);
     }

@@ -115,7 +115,8 @@ class FileHistoryIT extends ImportFixture {
         String message = result.err();
         if (result.exitStatus() != 0) {
             assertThat(selectEntries(entry -> (entry.path.equals(path) && !entry.isRemoved)
-                            || (entry.contents.vectorKey() == contents.vectorKey() && blocksOtherColumns(entry))))
+                            || (entry.contents.vectorKey() == contents.vectorKey() && blocksOtherColumns(entry))
+                            || (entry.contents.equals(contents) && entry.getState() == FileState.REMOVED_BEFORE_EDIT)))
                     .as(message)
                     .isNotEmpty();
             followAdvice(path, message);
@@ -129,7 +130,7 @@ class FileHistoryIT extends ImportFixture {
         }
         List<FileState> copyStates = selectEntries(entry -> entry.contents.equals(contents)).stream()
                 .map(Entry::getState)
-                .filter(state -> state != FileState.REMOVED)
+                .filter(state -> state != FileState.REMOVED && state != FileState.REMOVED_BEFORE_EDIT)
                 .toList();
         if (message.contains("already holds")) {
             assertThat(copyStates).as(message).contains(FileState.PRESENT);
@@ -143,6 +144,9 @@ class FileHistoryIT extends ImportFixture {
             followAdvice(path, message);
         } else {
             assertThat(copyStates).as("the copies of an appended file").isEmpty();
+            assertThat(selectEntries(entry -> entry.contents.equals(contents)).reversed().stream()
+                            .limit(1))
+                    .noneMatch(entry -> entry.hasMissedEdit);
             assertThat(selectEntries(entry -> entry.contents.vectorKey() == contents.vectorKey()))
                     .noneMatch(FileHistoryIT::blocksOtherColumns);
             model.appendFile(path, contents);

@@ -34,6 +34,7 @@ final class FileModel {
 
         boolean isCorrected;
         boolean isRemoved;
+        boolean hasMissedEdit;
 
         Entry(Path path, Contents contents) {
             this.path = path;
@@ -45,8 +46,11 @@ final class FileModel {
             if (personsByRow.size() < FILE_ROW_COUNT) {
                 return isRemoved || personsByRow.isEmpty() ? FileState.DELETED : FileState.PARTLY_DELETED;
             }
+            if (isRemoved && isCorrected) {
+                return FileState.REMOVED_AFTER_CORRECTION;
+            }
             if (isRemoved) {
-                return isCorrected ? FileState.REMOVED_AFTER_CORRECTION : FileState.REMOVED;
+                return hasMissedEdit ? FileState.REMOVED_BEFORE_EDIT : FileState.REMOVED;
             }
             return isCorrected ? FileState.CORRECTED : FileState.PRESENT;
         }
@@ -65,12 +69,14 @@ final class FileModel {
     }
 
     void deletePerson(String person) {
+        entries.forEach(entry -> entry.hasMissedEdit = entry.isRemoved);
         entries.stream()
                 .filter(entry -> entry.hasPerson(person))
                 .forEach(entry -> entry.personsByRow.values().removeIf(person::equals));
     }
 
     void renamePerson(String person, String newPerson) {
+        entries.forEach(entry -> entry.hasMissedEdit = entry.isRemoved);
         entries.stream().filter(entry -> entry.hasPerson(person)).forEach(entry -> {
             entry.personsByRow.replaceAll((_, value) -> value.equals(person) ? newPerson : value);
             entry.isCorrected = true;

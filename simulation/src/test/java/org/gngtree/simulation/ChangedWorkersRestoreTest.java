@@ -230,7 +230,6 @@ class ChangedWorkersRestoreTest {
     }
 
     @Test
-    @ExpectedToFail("K520: a copy of a lost chunk that appears after the decision has the old values")
     void lateCopyOfARemovedChunkDoesNotReturnItsOldValues() {
         scenario.scripted.runUnchecked(() -> {
             scenario.importFile("kept.csv", 1, _ -> "other");
@@ -249,11 +248,16 @@ class ChangedWorkersRestoreTest {
                             .orElse(null));
             scenario.stopNodesCleanly();
             scenario.forceRecovery(restoreLog, addedWorkers);
-            scenario.recoverDeletions(true);
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContaining("lack the ids " + chunk.firstId() + " to " + chunk.getLastId());
+            client.callWithRetries("recovery", api -> api.recoverDeletions(DATASET, true, true, "accepted"));
 
             startLateWorker(addedWorkers.getFirst());
             client.sleep(Duration.ofMinutes(1));
 
+            assertThat(client.callWithRetries("row", api -> api.getRow(DATASET, 0))
+                            .attributes())
+                    .containsEntry("person", "other");
             assertThatThrownBy(() ->
                             client.callNode(cluster.getNode("worker-0"), api -> api.getRow(DATASET, chunk.firstId())))
                     .as("the read of a row whose corrected values are erased")

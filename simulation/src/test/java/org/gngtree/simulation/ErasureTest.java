@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErasureStatus;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ClientRequest;
@@ -15,7 +16,6 @@ import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows deleted rows until no disk has them, and checks that the remaining rows keep their ids, answers and digests. */
 class ErasureTest {
@@ -97,7 +97,6 @@ class ErasureTest {
     }
 
     @Test
-    @ExpectedToFail("K870: the catalog keeps an unsalted digest of the deletion's filter")
     void catalogKeepsNoGuessableDigestOfAnErasedPerson() {
         scenario.scripted.runUnchecked(() -> {
             scenario.importFile("base.csv", 1, row -> "p" + row / 50);
@@ -108,6 +107,20 @@ class ErasureTest {
 
             assertThat(cluster.getCommittedCatalog().idempotentResults().toString())
                     .doesNotContain(guess.parameterDigest());
+
+            DeletionRequest request = new DeletionRequest(DeletionScenario.selectPersons("p0"), null);
+            scenario.client.callWithRetries("delete", api -> api.submitDeletion(DATASET, request, "secret key"));
+            assertThat(cluster.getCommittedCatalog().idempotentResults().toString())
+                    .doesNotContain("secret key");
+            assertThatThrownBy(() -> scenario.client.callWithRetries(
+                            "delete",
+                            api -> api.submitDeletion(
+                                    DATASET,
+                                    new DeletionRequest(DeletionScenario.selectPersons("p2"), null),
+                                    "secret key")))
+                    .hasMessageContaining("with other parameters");
+            assertThat(cluster.getCommittedCatalog().idempotentResults().toString())
+                    .doesNotContain("secret key");
         });
     }
 

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 
 import java.util.List;
+import java.util.Map;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.Deletion;
+import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.FileState;
 import org.gngtree.api.MatchedFile;
+import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.node.ClusterNode;
@@ -119,19 +124,20 @@ class FileStateTest {
     }
 
     @Test
-    @ExpectedToFail("K602: a deletion misses a removed file that no version has, so its import restores the rows")
     void deletionReachesARemovedFileWithoutAVersion() {
         scenario.scripted.runUnchecked(() -> {
             importFiles(0, 3);
             scenario.removeFile(2);
             scenario.deletePersons("p1");
 
-            assertThat(repeatFile(1).rowCount()).isEqualTo(2 * FILE_ROW_COUNT);
+            assertThatThrownBy(() -> repeatFile(1)).hasMessageContaining("was removed before a deletion");
+            assertThat(scenario.getStatus().rowCount()).isEqualTo(2 * FILE_ROW_COUNT);
+            scenario.restoreDataset("copy", scenario.exportDataset(() -> {}));
+            assertThat(listStates("copy").get(1)).isEqualTo(FileState.REMOVED_BEFORE_EDIT);
         });
     }
 
     @Test
-    @ExpectedToFail("K602: a deletion misses the stored chunks of an open import")
     void deletionReachesAnOpenImport() {
         scenario.scripted.runUnchecked(() -> {
             importFiles(0, 3);
@@ -146,6 +152,24 @@ class FileStateTest {
     }
 
     @Test
+    void correctionAbortsOnlyTheOpenImportsThatItMatches() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, 3);
+            scenario.addRows(1, _ -> "p1");
+            scenario.addRows(1, _ -> "other");
+            long matchedId = scenario.uploadFile("retake.csv", 3 * FILE_ROW_COUNT, 1, null);
+            long otherId = scenario.uploadFile("other.csv", 3 * FILE_ROW_COUNT + CHUNK_ROW_COUNT, 1, null);
+            UpdateRequest update = new UpdateRequest(
+                    DeletionScenario.selectPersons("p1"), ColumnValues.fromMap(Map.of("person", "corrected")), null);
+            client.callWithRetries("update", api -> api.submitUpdate(DATASET, update, "update"));
+
+            assertThatThrownBy(() -> commitImport(matchedId, List.of()))
+                    .hasMessageContaining("a deletion or correction has matched");
+            assertThat(commitImport(otherId, List.of()).rowCount()).isEqualTo(3 * FILE_ROW_COUNT + CHUNK_ROW_COUNT);
+        });
+    }
+
+    @Test
     void correctionAtFeatureLevel1IsProtectedBeforeAndAfterTheUpgrade() {
         installedLevels = new FeatureLevels(1, 1);
         scenario.scripted.runUnchecked(() -> {
@@ -156,18 +180,7 @@ class FileStateTest {
             assertThatThrownBy(() -> replaceFile("p1.csv")).hasMessageContaining("--replace could restore");
             assertThatThrownBy(() -> scenario.removeFile(2)).hasMessageContaining("finalize-upgrade");
 
-            installedLevels = FeatureLevels.SUPPORTED;
-            scenario.cluster.getNodes().forEach(node -> {
-                node.getMachine().cutPower();
-                scenario.cluster.startNode(node);
-            });
-            scenario.scripted.convergence.waitUntilResolved(
-                    "registration",
-                    () -> client.callWithRetries("status", ClusterApi::getUpgradeStatus).nodes().stream()
-                                    .allMatch(node -> node.maxFeatureLevel() > 1)
-                            ? null
-                            : "pending");
-            client.callWithRetries("finalize", api -> api.finalizeUpgrade("finalize"));
+            upgradeCluster();
             scenario.removeFile(2);
 
             assertThat(repeatFile(1).rowCount()).isEqualTo((FILE_COUNT - 1) * FILE_ROW_COUNT);
@@ -189,9 +202,42 @@ class FileStateTest {
         });
     }
 
+    @Test
+    void deletionThatIsRepeatedAfterTheUpgradeSparesLaterRows() {
+        installedLevels = new FeatureLevels(1, 1);
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, 2);
+            DeletionRequest request = new DeletionRequest(DeletionScenario.selectPersons("p1"), null);
+            Deletion first = client.callWithRetries("delete", api -> api.submitDeletion(DATASET, request, "key"));
+            scenario.recordDeletion(first, "p1");
+            upgradeCluster();
+            scenario.importFile("later.csv", 1, _ -> "p1");
+
+            assertThat(client.callWithRetries("delete", api -> api.submitDeletion(DATASET, request, "key"))
+                            .revision())
+                    .isEqualTo(first.revision());
+            assertThat(scenario.getStatus().rowCount()).isEqualTo(FILE_ROW_COUNT + CHUNK_ROW_COUNT);
+        });
+    }
+
+    private void upgradeCluster() {
+        installedLevels = FeatureLevels.SUPPORTED;
+        scenario.cluster.getNodes().forEach(node -> {
+            node.getMachine().cutPower();
+            scenario.cluster.startNode(node);
+        });
+        scenario.scripted.convergence.waitUntilResolved(
+                "registration",
+                () -> client.callWithRetries("status", ClusterApi::getUpgradeStatus).nodes().stream()
+                                .allMatch(node -> node.maxFeatureLevel() > 1)
+                        ? null
+                        : "pending");
+        client.callWithRetries("finalize", api -> api.finalizeUpgrade("finalize"));
+    }
+
     private DatasetStatus commitImport(long importId, List<Long> skippedFileIds) {
         return client.callWithRetries(
-                "commit", api -> api.commitImport(importId, 1, new CommitRequest(skippedFileIds)));
+                "commit", api -> api.commitImport(importId, 1, new CommitRequest(skippedFileIds, null)));
     }
 
     private void importFiles(int startIndex, int endIndex) {

@@ -22,6 +22,18 @@ public record ClientRequest(String id, String parameterDigest) {
         return new ClientRequest(id, ContentDigest.digestText(json).substring(0, DIGEST_LENGTH));
     }
 
+    /**
+     * Returns this request in a form that confirms no guess of its parameters without the idempotency {@code key}. Its command must have {@link #hashKey} in
+     * place of that key. See journal/K870-filter-digest.md.
+     */
+    public ClientRequest concealParameters(String key) {
+        return create(hashKey(id), "concealed", key, parameterDigest);
+    }
+
+    public static String hashKey(String key) {
+        return ContentDigest.digestText("key/" + key);
+    }
+
     public ClientRequest withId(String newId) {
         return new ClientRequest(newId, parameterDigest);
     }

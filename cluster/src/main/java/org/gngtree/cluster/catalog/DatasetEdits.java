@@ -24,7 +24,7 @@ import org.pcollections.TreePMap;
  * @param compactionCount changes whenever chunks or edit files are replaced
  * @param recoveredOwnerId the operator has decided about the orphaned edit files up to this owner id
  * @param exports the open exports, by the id of the import that stands for each
- * @param recordedStates by file id, the states that {@link FileStates} cannot derive: {@link FileState#REMOVED_AFTER_CORRECTION}, and
+ * @param recordedStates by file id, the states that {@link FileStates} cannot derive: {@link FileState#REMOVED_AFTER_CORRECTION}, {@link FileState#REMOVED_BEFORE_EDIT}, and
  *     {@link FileState#CORRECTED} for a correction before an export. Empty at feature level 1
  * @param decidedOwnerIds the further owners of decided edit files, and those of the edits that have repeated their corrections. Null
  *     until a decision at feature level 2

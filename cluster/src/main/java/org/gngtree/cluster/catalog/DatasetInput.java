@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.api.DatasetSchema;
@@ -271,6 +272,18 @@ public record DatasetInput(
                 declaredSchema,
                 edits,
                 supersededFiles);
+    }
+
+    /** Records that an edit, which has examined the files of {@code examined}, has missed its other removed ones. */
+    DatasetInput recordMissedFiles(DatasetInput examined) {
+        Set<Long> examinedIds = examined.files.stream().map(InputFile::id).collect(Collectors.toSet());
+        DatasetEdits changed = edits;
+        for (FileIdentity file : examined.removedFiles) {
+            if (!examinedIds.contains(file.id()) && !edits.editedFiles().containsKey(file.id())) {
+                changed = changed.withRecordedState(file.id(), FileState.REMOVED_BEFORE_EDIT);
+            }
+        }
+        return withEdits(changed);
     }
 
     /** Returns whether {@code fileId} names a present or removed file. The ids up to {@code numberFloor} have a gap. */

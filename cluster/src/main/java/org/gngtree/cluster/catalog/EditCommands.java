@@ -150,7 +150,16 @@ public final class EditCommands {
                             .allMatch(match -> liveCounts.getOrDefault(match.chunkName, 0) == match.previousLiveCount);
         }
 
+        private void recordMissedFiles(CatalogEditor editor) {
+            Dataset examined = editor.getBase().datasets().get(dataset);
+            if (examined != null && editor.getBase().resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
+                Dataset current = editor.requireChangedDataset(dataset);
+                editor.putCompactedDataset(current.withInput(current.input().recordMissedFiles(examined.input())));
+            }
+        }
+
         private long editRows(CatalogEditor editor) {
+            recordMissedFiles(editor);
             Dataset current = editor.requireChangedDataset(dataset);
             long revision = editor.advanceDatasetRevision(dataset);
             if (file == null) {

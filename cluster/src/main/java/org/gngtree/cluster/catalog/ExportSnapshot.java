@@ -77,7 +77,7 @@ public record ExportSnapshot(long id, ExportPin pin, DatasetSchema schema, List<
         FileIdentity identity = file.identity();
         if (Objects.requireNonNullElse(file.mergedRowCount(), file.partCount()) == 0) {
             FileState recorded = states.getInput().edits().recordedStates().get(identity.id());
-            return recorded == FileState.REMOVED_AFTER_CORRECTION ? recorded : null;
+            return recorded == null || recorded.hasRows() ? null : recorded;
         }
         return states.hasCorrection(identity.id(), file.firstRowId(), file.firstRowId() + identity.countRows() - 1)
                 ? FileState.CORRECTED

@@ -77,7 +77,9 @@ public final class FileStates {
 
     private FileState findAbsentState(FileIdentity file) {
         if (file.removed()) {
-            return FileState.REMOVED;
+            return input.edits().recordedStates().get(file.id()) == FileState.REMOVED_BEFORE_EDIT
+                    ? FileState.REMOVED_BEFORE_EDIT
+                    : FileState.REMOVED;
         }
         return input.edits().recordedStates().get(file.id()) == FileState.REMOVED_AFTER_CORRECTION
                 ? FileState.REMOVED_AFTER_CORRECTION

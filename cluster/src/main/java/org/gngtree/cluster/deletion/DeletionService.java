@@ -51,7 +51,8 @@ public final class DeletionService {
     public Deletion deleteRows(String dataset, Filter filter, String key, ClientRequest request) {
         return committer.awaitDeletion(
                 dataset,
-                committer.commitEdit(dataset, key, request, createPlanner(dataset, createSelector(dataset, filter))));
+                committer.commitFilteredEdit(
+                        dataset, filter, key, request, createPlanner(dataset, createSelector(dataset, filter))));
     }
 
     /** Ends the refusal of reads that {@link LostEdits} cause. A node refuses them until it has the new edits, so that needs no wait. */
@@ -75,15 +76,13 @@ public final class DeletionService {
         List<EditSection> lostSections = recovery.restoreListedEdits(files);
         ChunkRecovery chunks = new ChunkRecovery(node, orphans, committer.edits);
         IdSet deletedIds = EditFile.uniteDeletedIds(lostSections);
-        recovery.deleteStaleRows(
-                chunks.findStaleIds(
-                        catalogClient.readLatest().requireDataset(dataset),
-                        orphaned,
-                        OrphanedEdits.selectNewestSections(files),
-                        applies ? deletedIds : IdSet.fromIds()),
-                acceptsMissingRows ? null : deletedIds,
-                key);
-        Optional<ApiException> missingRows = chunks.recoverChunks(dataset, acceptsMissingRows);
+        ChunkRecovery.StaleRows staleRows = chunks.findStaleRows(
+                catalogClient.readLatest().requireDataset(dataset),
+                orphaned,
+                OrphanedEdits.selectNewestSections(files),
+                applies ? deletedIds : IdSet.fromIds());
+        recovery.deleteStaleRows(staleRows.ids(), acceptsMissingRows ? null : deletedIds, key);
+        Optional<ApiException> missingRows = chunks.recoverChunks(dataset, staleRows.lostChunks(), acceptsMissingRows);
         Optional<Long> revision;
         try {
             revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();

@@ -2,12 +2,15 @@ package org.gngtree.cluster.deletion;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Filter;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
@@ -17,6 +20,7 @@ import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.EditHistory;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.SnapshotChunks;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditRewriter;
 import org.gngtree.cluster.edit.EditSection;
@@ -77,20 +81,59 @@ public final class EditCommitter {
         return recorded.hasPendingEdit(revision) ? Deletion.State.PENDING : Deletion.State.COMPLETE;
     }
 
+    /** Returns the revision that {@link #commitEdit} has created for {@code key}. */
+    static Optional<Long> findRevision(Catalog catalog, String dataset, String key) {
+        return Stream.of(key, ClientRequest.hashKey(key))
+                .flatMap(stored ->
+                        EditCommands.CommitEdit.createWithoutRows(catalog, dataset, stored)
+                                .findRevision(catalog)
+                                .stream())
+                .findFirst();
+    }
+
     /** Commits what {@code planner} derives from the latest catalog, once per idempotency {@code key}, and returns its revision. */
     long commitEdit(String dataset, String key, ClientRequest request, Function<Catalog, Plan> planner) {
+        return commitEdit(dataset, key, request, planner, _ -> true);
+    }
+
+    /** Like {@link #commitEdit}, for a {@code planner} that selects by {@code filter}, which must not match a row of an open import either. */
+    long commitFilteredEdit(
+            String dataset, Filter filter, String key, ClientRequest request, Function<Catalog, Plan> planner) {
+        OpenImportGuard guard = new OpenImportGuard(catalogClient, matcher);
+        return commitEdit(
+                dataset, key, request, planner, catalog -> guard.abortMatchingImports(catalog, dataset, filter));
+    }
+
+    /** {@code preparation} runs before each commit of a new plan, and returns false if its catalog is outdated. */
+    private long commitEdit(
+            String dataset,
+            String key,
+            ClientRequest plainRequest,
+            Function<Catalog, Plan> planner,
+            Predicate<Catalog> preparation) {
         return repeatAttempt(catalog -> {
-            var withoutRows = EditCommands.CommitEdit.createWithoutRows(catalog, dataset, key);
+            // An attempt at feature level 1, which may have reached release 0.5.0, has used the plain key and digest.
+            var plainCommand = EditCommands.CommitEdit.createWithoutRows(catalog, dataset, key);
+            boolean isPlain = catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
+                    || plainCommand.findRevision(catalog).isPresent()
+                    || plainRequest.findRefusal(catalog).isPresent();
+            var withoutRows = isPlain
+                    ? plainCommand
+                    : EditCommands.CommitEdit.createWithoutRows(catalog, dataset, ClientRequest.hashKey(key));
+            ClientRequest request = isPlain ? plainRequest : plainRequest.concealParameters(key);
+            if (withoutRows.findRevision(catalog).isPresent()
+                    || request.findRefusal(catalog).isPresent()) {
+                return commitPlan(catalog, withoutRows, Plan.NONE, request::wrapCommand);
+            }
             Plan plan;
             try {
-                plan = withoutRows.findRevision(catalog).isPresent()
-                                || request.findRefusal(catalog).isPresent()
-                        ? Plan.NONE
-                        : planner.apply(catalog);
+                plan = planner.apply(catalog);
             } catch (ApiException error) {
                 return refuseEdit(request, withoutRows, error);
             }
-            return commitPlan(catalog, withoutRows, plan, request::wrapCommand);
+            return preparation.test(catalog)
+                    ? commitPlan(catalog, withoutRows, plan, request::wrapCommand)
+                    : EditCommands.CommitEdit.OUTDATED;
         });
     }
 

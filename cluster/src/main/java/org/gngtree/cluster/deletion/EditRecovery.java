@@ -124,11 +124,8 @@ record EditRecovery(
 
     /** Deletes {@code ids} in one edit. Returns the revision of the first attempt with {@code key} that did. */
     Optional<Long> repeatDeletions(IdSet ids, String key) {
-        Catalog base = node.getCatalog();
-        Optional<Long> firstRevision =
-                EditCommands.CommitEdit.createWithoutRows(base, dataset, key).findRevision(base);
         if (ownerIds.isEmpty()) {
-            return firstRevision;
+            return EditCommitter.findRevision(node.getCatalog(), dataset, key);
         }
 
         Function<Catalog, EditCommitter.Plan> planner = catalog -> {

@@ -48,7 +48,8 @@ public final class UpdateService {
 
     /** Commits one correction per idempotency {@code key}, and waits briefly for its acknowledgement. */
     public Update updateRows(String dataset, Filter filter, ColumnValues values, String key, ClientRequest request) {
-        long revision = committer.commitEdit(dataset, key, request, createPlanner(dataset, filter, values));
+        long revision =
+                committer.commitFilteredEdit(dataset, filter, key, request, createPlanner(dataset, filter, values));
         return new Update(
                 dataset,
                 revision,

@@ -52,9 +52,10 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
      * even if the files of the chunk are intact. Throws a retryable error unless all are replaced.
      *
      * <p>A lost chunk of which the successors lack rows that no known edit has deleted is replaced only if {@code acceptsMissingRows}.
-     * Otherwise the result names those rows. It is thrown if such a chunk has a folded correction.
+     * Otherwise the result names those rows. It is thrown if such a chunk has a folded correction, or is one of {@code staleChunks},
+     * which are the {@link StaleRows#lostChunks}.
      */
-    public Optional<ApiException> recoverChunks(String name, boolean acceptsMissingRows) {
+    public Optional<ApiException> recoverChunks(String name, Set<String> staleChunks, boolean acceptsMissingRows) {
         ChunkReplacer replacer =
                 new ChunkReplacer(node, edits, node::getCatalog, node.catalogClient()::submitCommand, _ -> {});
         for (int failureCount = 0; failureCount < MAX_FAILURE_COUNT; ) {
@@ -62,7 +63,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             Dataset dataset = catalog.requireDataset(name);
             OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
             ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
-            if (successors.isEmpty()) {
+            if (successors.isEmpty() && staleChunks.isEmpty()) {
                 return Optional.empty();
             }
             List<EditSection> sections = loadSections(orphaned);
@@ -74,12 +75,17 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                     .flatMap(file -> file.chunks().stream())
                     .forEach(chunk -> {
                         Collection<Range> ranges = successors.selectRanges(chunk);
-                        if (ranges.stream()
-                                .anyMatch(range -> lacksCorrection(
-                                        dataset, chunk, range.successor().foldedRevision(), valuelessIdsByName))) {
+                        boolean isStale = staleChunks.contains(chunk.blobName());
+                        if (isStale
+                                || ranges.stream()
+                                        .anyMatch(range -> lacksCorrection(
+                                                dataset,
+                                                chunk,
+                                                range.successor().foldedRevision(),
+                                                valuelessIdsByName))) {
                             foldedChunks.add(chunk);
                         }
-                        if (!ranges.isEmpty()) {
+                        if (isStale || !ranges.isEmpty()) {
                             gapsByChunk.put(
                                     chunk,
                                     ChunkSuccessors.listGaps(
@@ -88,6 +94,12 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                     });
             gapsByChunk.values().removeIf(List::isEmpty);
             List<Chunk> incompleteChunks = selectLostChunks(List.copyOf(gapsByChunk.keySet()));
+            if (gapsByChunk.keySet().stream()
+                    .anyMatch(chunk -> staleChunks.contains(chunk.blobName()) && !incompleteChunks.contains(chunk))) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "a lost chunk of dataset '" + name + "' has reappeared; repeat the request");
+            }
             Optional<ApiException> refusal = incompleteChunks.stream()
                     .filter(_ -> !acceptsMissingRows)
                     .findFirst()
@@ -125,10 +137,11 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
     }
 
     /**
-     * Returns the ids, other than {@code ignoredIds}, whose intact chunk has values that one of the corrections in {@code sections} has
+     * Returns the rows, other than {@code ignoredIds}, whose chunk has values that one of the corrections in {@code sections} has
      * replaced, although neither that section nor a successor has the new ones. See journal/K520-removed-corrected-rows.md.
      */
-    public IdSet findStaleIds(Dataset dataset, OrphanedEdits orphaned, List<EditSection> sections, IdSet ignoredIds) {
+    public StaleRows findStaleRows(
+            Dataset dataset, OrphanedEdits orphaned, List<EditSection> sections, IdSet ignoredIds) {
         ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
         List<Chunk> chunks = SnapshotChunks.selectRetained(dataset).listChunks();
         Map<Chunk, IdSet> idsByChunk = new LinkedHashMap<>();
@@ -146,9 +159,15 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             }
         }
         idsByChunk.values().removeIf(IdSet::isEmpty);
-        selectLostChunks(List.copyOf(idsByChunk.keySet())).forEach(idsByChunk::remove);
-        return IdSet.uniteSets(List.copyOf(idsByChunk.values()));
+        List<Chunk> lostChunks = selectLostChunks(List.copyOf(idsByChunk.keySet()));
+        lostChunks.forEach(idsByChunk::remove);
+        return new StaleRows(
+                IdSet.uniteSets(List.copyOf(idsByChunk.values())),
+                lostChunks.stream().map(Chunk::blobName).collect(Collectors.toSet()));
     }
+
+    /** The rows of intact chunks can be deleted. The {@code lostChunks} must be replaced instead, or a late copy would restore their old values. */
+    public record StaleRows(IdSet ids, Set<String> lostChunks) {}
 
     private static boolean predatesCorrection(Chunk chunk, EditSection section) {
         return ChunkSuccessors.predatesCorrection(

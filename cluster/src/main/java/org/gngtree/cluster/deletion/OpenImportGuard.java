@@ -1,0 +1,77 @@
+package org.gngtree.cluster.deletion;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.api.Filter;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.query.FilterParser;
+
+/** Aborts the open imports whose commit would bring back what an edit is about to delete or correct. See journal/K602-deletion-misses-rows.md. */
+record OpenImportGuard(CatalogClient catalogClient, RowMatcher matcher) {
+    private static final String ABORT_REASON =
+            "a deletion or correction has matched some of its stored rows, which its commit would have restored;"
+                    + " edit those rows in the source, and import it again";
+
+    /** Returns false if an import was closed after {@code catalog}, so that the edit must be planned again. */
+    boolean abortMatchingImports(Catalog catalog, String datasetName, Filter filter) {
+        Dataset dataset = catalog.requireDataset(datasetName);
+        for (Import source : catalog.imports().values()) {
+            // A closed import has no column files.
+            if (!source.dataset().equals(datasetName) || source.labels().isEmpty()) {
+                continue;
+            }
+            try {
+                if (!matcher.filterChunks(
+                                catalog,
+                                listNewChunks(dataset, source),
+                                FilterParser.parseFilter(filter, dataset.getSchema()))
+                        .isEmpty()) {
+                    catalogClient.submitCommand(new ImportCommands.AbortImport(source.id(), ABORT_REASON));
+                }
+            } catch (ApiException error) {
+                if (catalogClient.readLatest().requireImport(source.id()).state() != Import.State.OPEN) {
+                    return false;
+                }
+                throw new ApiException(
+                        error.getCode(),
+                        "cannot search the open import %d; repeat the request, or run 'gngtree import abort %d': %s"
+                                .formatted(source.id(), source.id(), error.getMessage()),
+                        error);
+            }
+        }
+        return true;
+    }
+
+    /** Returns the stored column files as chunks, without those of files whose bytes the dataset holds, which the commit never appends. */
+    private static List<Chunk> listNewChunks(Dataset dataset, Import source) {
+        Set<String> heldContents = source.files().allowsDuplicates()
+                        || source.files().fingerprints().isEmpty()
+                        || Boolean.TRUE.equals(source.files().replacesFiles())
+                ? Set.of()
+                : dataset.input().listIdentities().stream()
+                        .filter(file -> !file.removed())
+                        .flatMap(file -> Stream.ofNullable(file.fingerprint()))
+                        .map(FileIdentity::getContentPrefix)
+                        .collect(Collectors.toSet());
+        return source.labels().values().stream()
+                .filter(columns -> Optional.ofNullable(source.chunks().get(columns.index()))
+                        .map(Import.Part::fileName)
+                        .map(source.files().fingerprints()::get)
+                        .map(FileIdentity::getContentPrefix)
+                        .filter(heldContents::contains)
+                        .isEmpty())
+                // The filter reads only the column file, and the rows may not be stored yet.
+                .map(columns -> new Chunk(columns.blobName(), 0, columns.rowCount(), columns.blobName()))
+                .toList();
+    }
+}
