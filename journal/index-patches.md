@@ -49,6 +49,30 @@ fast as the one above. One profile each; the unchanged `SubtreeBuilder` took 658
 The last change saves no time, but a replica reads its base once instead of twice. Transparent huge pages gained about 5% of a night's processor time here, and stay off because
 of [what they did on real machines](direct-io.md).
 
+### A third round
+
+On 66 one-core machines, patches took 2.1 s of a worker's core per night, and their 29 bytes per row 1.9 s (measured). A patch of 11.1 bytes per row had 5.4 for its 10% of arrivals,
+2.0 for row numbers, 2.0 for nodes, 1.0 for axis errors and 0.5 for block boxes.
+
+Measured on one AVX2 core of the large machine with eight shards of 500,000 rows, in nanoseconds per row, old and new at the same time on two cores. Both warm rounds agreed within 2.
+
+| Change | Step | Before | After |
+|---|---|--:|--:|
+| The replica takes the axis errors of kept rows from its base. Only files of feature level 2 have them, so the new operation needs no check of the level | Bytes per row and replica | 8.06 | 7.10 |
+| Tiles are transposed in vectors, and move between the table and one block of lines as words. Ids are decoded in a plain loop | Loading the base | 53 | 37 |
+| The same | Assembling | 59 | 47 |
+| One frame buffer for all segments, and the loop over the ids | Encoding | 90 | 66 |
+
+A row with two replicas thus takes 241 ns instead of 322. The first round, with a cold compiler, took 474 instead of 493. Large frames also bypass the 32 KiB window, which saves about
+100 requests to the disk per base (calculated). What remains are cache misses: 27 ns to gather a row, and 41 to hash and find its id.
+
+| Not built | Reason |
+|---|---|
+| Row numbers as differences | Leaves change from night to night: the differences have 14 bits in the median, against 19. It would save half a byte |
+| An entropy code for arrivals | The grid widens towards the tails, so that all cells are about equally likely |
+| Boxes that the replica computes | About as much processor time as sending their half byte (estimated) |
+| Several bases per shard | A row from another shard has another codebook, so no replica has its code |
+
 ## Nights
 
 Six workers, 2.4 million rows, 0.5% appended each night, no load, on loopback. Network bytes per row as the build reports them.

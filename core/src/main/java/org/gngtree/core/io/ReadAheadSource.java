@@ -40,6 +40,9 @@ public final class ReadAheadSource implements ByteSource {
             throw new CorruptDataException("file is truncated: cannot read %d bytes at position %d"
                     .formatted(destination.remaining(), position));
         }
+        if (destination.remaining() >= window.capacity()) {
+            source.readFully(position, destination);
+        }
         for (long next = position; destination.hasRemaining(); ) {
             if (next < windowPosition || next >= windowPosition + window.limit()) {
                 loadWindow(next - next % window.capacity());

@@ -46,9 +46,11 @@ public final class PatchDecoder {
 
     private IndexLayout loadCodes(ByteSource base, IndexDirectory directory) throws IOException {
         try (ByteSource buffered = new ReadAheadSource(base)) {
-            return IndexLayout.readFrom(buffered, directory, (frame, position) -> {
-                buffered.readFully(position, ByteBuffer.wrap(allocateFrame(frame.getSize()), 0, frame.getSize()));
-                table.loadFrame(frame, frameBytes, baseRowCount);
+            return IndexLayout.readFrom(buffered, directory, (frame, position, axisErrors) -> {
+                byte[] bytes = allocateFrame(CodeTable.computeBufferBytes(frame));
+                buffered.readFully(position, ByteBuffer.wrap(bytes, 0, frame.getSize()));
+                axisErrors.get(bytes, frame.getSize(), axisErrors.remaining());
+                table.loadFrame(frame, bytes, baseRowCount);
                 baseRowCount += frame.getRowCount();
             });
         }
@@ -61,38 +63,60 @@ public final class PatchDecoder {
             int count = buffer.getInt();
             switch (type) {
                 case PatchEncoder.LITERAL -> output.write(patch, skipBytes(buffer, count), count);
-                case PatchEncoder.CODES -> writeCodes(patch, buffer, new CodeFrame(dimension, count), output);
+                case PatchEncoder.CODES, PatchEncoder.CODES_WITH_AXIS_ERRORS ->
+                    writeCodes(buffer, new CodeFrame(dimension, count), type != PatchEncoder.CODES, output);
                 case PatchEncoder.IDS -> writeIds(count, buffer.get(), buffer.getLong(), output);
                 default -> throw new IllegalArgumentException("patch has the unknown operation type " + type);
             }
         }
     }
 
-    private void writeCodes(byte[] patchBytes, ByteBuffer patch, CodeFrame frame, OutputStream output)
+    private void writeCodes(ByteBuffer patch, CodeFrame frame, boolean hasAxisErrors, OutputStream output)
             throws IOException {
         Objects.checkIndex(frame.getRowCount() - 1, CodeSegment.MAX_ROW_COUNT);
-        byte[] bytes = allocateFrame(frame.getSize());
+        int gapSize = hasAxisErrors ? IndexLayout.AXIS_ERROR_GAP_BYTES : 0;
+        int gapOffset = skipBytes(patch, gapSize);
+        byte[] bytes = allocateFrame(CodeTable.computeBufferBytes(frame));
         patch.get(bytes, 0, CodeFrame.ERROR_OFFSET).get(bytes, frame.getBoxOffset(), frame.getBoxSize());
-        int[] rows = new int[frame.getRowCount()];
-        int bitCount = PatchEncoder.countRowBits(baseRowCount);
-        int numberOffset = skipBytes(patch, PatchEncoder.computeNumberBytes(rows.length, bitCount));
-        int idSize = patch.get();
-        int nextRow = baseRowCount;
-        for (int code = 0; code < rows.length; code++) {
-            long bits = (long) Buffers.LONGS.get(patchBytes, numberOffset + code * bitCount / Byte.SIZE);
-            rows[code] = (int) (bits >>> (code * bitCount % Byte.SIZE) & ((1L << bitCount) - 1)) - 1;
-            if (rows[code] == BaseRows.NO_ROW) {
-                long id = IdColumn.decodeDifference(patchBytes, skipBytes(patch, idSize), idSize);
-                byte error = patch.get();
-                table.loadRow(nextRow, patchBytes, skipBytes(patch, frame.getColumnCount()), error, id);
-                rows[code] = nextRow++;
-            }
-        }
+        int[] rows = readRowNumbers(patch, frame.getRowCount());
+        loadArrivals(patch, rows, frame.getColumnCount(), hasAxisErrors);
         if (ids.remaining() < rows.length) {
             ids = LongBuffer.allocate(2 * ids.position() + rows.length).put(ids.flip());
         }
         table.storeFrame(frame, rows, bytes, ids);
+        output.write(bytes, frame.getSize(), hasAxisErrors ? rows.length : 0);
+        output.write(patch.array(), gapOffset, gapSize);
         output.write(bytes, 0, frame.getSize());
+    }
+
+    private int[] readRowNumbers(ByteBuffer patch, int rowCount) {
+        int[] rows = new int[rowCount];
+        int bitCount = PatchEncoder.countRowBits(baseRowCount);
+        int offset = skipBytes(patch, PatchEncoder.computeNumberBytes(rowCount, bitCount));
+        byte[] bytes = patch.array();
+        for (int code = 0, bit = 0; code < rowCount; code++, bit += bitCount) {
+            long bits = (long) Buffers.LONGS.get(bytes, offset + (bit >>> 3));
+            rows[code] = (int) (bits >>> (bit & 7) & ((1L << bitCount) - 1)) - 1;
+        }
+        return rows;
+    }
+
+    /** Adds the arrivals to the table, and replaces {@link BaseRows#NO_ROW} in {@code rows} by their numbers. */
+    private void loadArrivals(ByteBuffer patch, int[] rows, int columnCount, boolean hasAxisErrors) {
+        int idSize = patch.get();
+        // Without an axis error, the last byte of the id stands for it.
+        int errorOffset = hasAxisErrors ? idSize : idSize - 1;
+        for (int code = 0, nextRow = baseRowCount; code < rows.length; code++) {
+            if (rows[code] == BaseRows.NO_ROW) {
+                int offset = skipBytes(patch, errorOffset + CodeTable.ERROR_COUNT + columnCount);
+                table.loadRow(
+                        nextRow,
+                        patch.array(),
+                        offset + errorOffset,
+                        IdColumn.decodeDifference(patch.array(), offset, idSize));
+                rows[code] = nextRow++;
+            }
+        }
     }
 
     private void writeIds(int count, int idSize, long minId, OutputStream output) throws IOException {

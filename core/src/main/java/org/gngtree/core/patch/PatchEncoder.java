@@ -31,6 +31,12 @@ public final class PatchEncoder {
     /** The ids of the last rows of {@link #CODES} operations: their int32 count, the uint8 size of each, and the int64 that they count from. */
     static final byte IDS = 2;
 
+    /**
+     * Like {@link #CODES}, for two files with axis errors, which exist from feature level 2 on. It includes those errors, and has the bytes
+     * between them and the frame after the row count. An arrival has its axis error before its error.
+     */
+    static final byte CODES_WITH_AXIS_ERRORS = 3;
+
     /** Sending a smaller share of a segment's rows by number saves less than extracting the arrivals costs. */
     private static final double MIN_KEPT_FRACTION = 0.25;
 
@@ -42,11 +48,14 @@ public final class PatchEncoder {
 
     private final ByteSource file;
     private final BaseRows baseRows;
+    private final boolean omitsAxisErrors;
     private final ByteArrayOutputStream patch = new ByteArrayOutputStream();
+    private byte[] frameBytes = {};
     private long position;
 
-    private PatchEncoder(ByteSource file, IndexLayout base) {
+    private PatchEncoder(ByteSource file, IndexLayout base, boolean omitsAxisErrors) {
         this.file = file;
+        this.omitsAxisErrors = omitsAxisErrors;
         baseRows = new BaseRows(base);
     }
 
@@ -58,9 +67,9 @@ public final class PatchEncoder {
     /** Returns the patch for {@code file}, or empty if it would not be much smaller. */
     public static Optional<byte[]> encodePatch(ByteSource file, String instanceId, IndexLayout base)
             throws IOException {
-        PatchEncoder encoder = new PatchEncoder(file, base);
-        for (IndexLayout.SubtreeFrames subtree :
-                IndexLayout.readFrom(file, instanceId).subtrees()) {
+        IndexLayout layout = IndexLayout.readFrom(file, instanceId);
+        PatchEncoder encoder = new PatchEncoder(file, base, layout.hasAxisErrors() && base.hasAxisErrors());
+        for (IndexLayout.SubtreeFrames subtree : layout.subtrees()) {
             encoder.addSubtree(subtree);
         }
         if (encoder.patch.size() + file.getSize() - encoder.position > MAX_SIZE_FRACTION * file.getSize()) {
@@ -112,16 +121,21 @@ public final class PatchEncoder {
 
     private void addCodes(IndexLayout.Segment segment, int[] rows, int arrivalCount, int idSize) throws IOException {
         CodeFrame frame = segment.frame();
-        addLiteral(segment.position());
-        byte[] bytes = readBytes(frame.getSize());
-        addOperation(CODES, rows.length);
+        int axisErrorCount = omitsAxisErrors ? rows.length : 0;
+        int gapSize = omitsAxisErrors ? IndexLayout.AXIS_ERROR_GAP_BYTES : 0;
+        addLiteral(segment.position() - gapSize - axisErrorCount);
+        byte[] axisErrors = readBytes(new byte[axisErrorCount], axisErrorCount);
+        addOperation(omitsAxisErrors ? CODES_WITH_AXIS_ERRORS : CODES, rows.length);
+        patch.writeBytes(readBytes(new byte[gapSize], gapSize));
+        frameBytes = frameBytes.length < frame.getSize() ? new byte[frame.getSize()] : frameBytes;
+        byte[] bytes = readBytes(frameBytes, frame.getSize());
         patch.write(bytes, 0, CodeFrame.ERROR_OFFSET);
         patch.write(bytes, frame.getBoxOffset(), frame.getBoxSize());
         addRowNumbers(rows);
         patch.write(idSize);
 
         int[] columnOffsets = new int[frame.getColumnCount()];
-        byte[] arrivals = new byte[arrivalCount * (idSize + 1 + columnOffsets.length) + Long.BYTES];
+        byte[] arrivals = new byte[arrivalCount * (idSize + CodeTable.ERROR_COUNT + columnOffsets.length) + Long.BYTES];
         int offset = 0;
         for (int code = 0; code < rows.length; code++) {
             int lane = code % BLOCK_ROW_COUNT;
@@ -131,6 +145,9 @@ public final class PatchEncoder {
             if (rows[code] == BaseRows.NO_ROW) {
                 Buffers.LONGS.set(arrivals, offset, segment.ids()[code]);
                 offset += idSize;
+                if (omitsAxisErrors) {
+                    arrivals[offset++] = axisErrors[code];
+                }
                 arrivals[offset++] = bytes[CodeFrame.ERROR_OFFSET + code];
                 for (int columnOffset : columnOffsets) {
                     arrivals[offset++] = bytes[columnOffset + lane];
@@ -157,7 +174,7 @@ public final class PatchEncoder {
     private void addLiteral(long endPosition) throws IOException {
         int size = Math.toIntExact(endPosition - position);
         addOperation(LITERAL, size);
-        patch.writeBytes(readBytes(size));
+        patch.writeBytes(readBytes(new byte[size], size));
     }
 
     private void addOperation(byte type, int count) {
@@ -165,8 +182,7 @@ public final class PatchEncoder {
                 Buffers.encode(1 + Integer.BYTES, buffer -> buffer.put(type).putInt(count)));
     }
 
-    private byte[] readBytes(int size) throws IOException {
-        byte[] bytes = new byte[size];
+    private byte[] readBytes(byte[] bytes, int size) throws IOException {
         SectionReader.readBytes(file, position, bytes, size);
         position += size;
         return bytes;

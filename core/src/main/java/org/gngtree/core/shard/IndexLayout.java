@@ -20,14 +20,17 @@ import org.gngtree.core.io.SectionReader;
  *
  * @param dimension of the rows
  */
-public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
+public record IndexLayout(int dimension, boolean hasAxisErrors, List<SubtreeFrames> subtrees) {
+    /** The checksum and the size field between the axis errors of a segment and its {@link CodeFrame}. */
+    public static final int AXIS_ERROR_GAP_BYTES = Integer.BYTES + 2 * Integer.BYTES;
+
     /** Covers the small frames between the codes of two segments, which would take four reads. */
     private static final int SPARSE_WINDOW_BYTES = 32 << 10;
 
     /** Reads and verifies the nodes and the ids, but not the codes. */
     public static IndexLayout readFrom(ByteSource source, String instanceId) throws IOException {
         try (ByteSource buffered = new ReadAheadSource(source, SPARSE_WINDOW_BYTES)) {
-            return readFrom(buffered, IndexDirectory.readFrom(buffered, instanceId), (_, _) -> {});
+            return readFrom(buffered, IndexDirectory.readFrom(buffered, instanceId), (_, _, _) -> {});
         }
     }
 
@@ -39,7 +42,7 @@ public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
         for (IndexDirectory.Entry entry : directory.entries()) {
             subtrees.add(readSubtree(entry, source, dimension, visitor));
         }
-        return new IndexLayout(dimension, subtrees);
+        return new IndexLayout(dimension, directory.summary().getFormat() == IndexFormat.AXIS_ERRORS, subtrees);
     }
 
     public static int readDimension(IndexDirectory directory) {
@@ -57,11 +60,12 @@ public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
         IndexNode root = IndexNode.readFrom(Buffers.wrap(reader.readFrame()), dimension, 0);
         Map<Long, int[]> rowsByPosition = new LinkedHashMap<>();
         for (SegmentSpan span : SegmentSpan.divideNode(root).streamSegments().toList()) {
-            int[] codedRows = listCodedRows(span, Buffers.wrap(reader.readFrame()), dimension);
+            ByteBuffer leafBytes = Buffers.wrap(reader.readFrame());
+            int[] codedRows = listCodedRows(span, leafBytes, dimension);
             long position = reader.getPayloadPosition();
             CodeFrame frame = new CodeFrame(dimension, codedRows.length);
             if (reader.skipFrame() == frame.getSize()) {
-                visitor.visitFrame(frame, position);
+                visitor.visitFrame(frame, position, leafBytes);
                 rowsByPosition.put(position, codedRows);
             }
         }
@@ -70,7 +74,9 @@ public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
         List<Segment> segments = new ArrayList<>();
         rowsByPosition.forEach((position, rows) -> {
             long[] ids = new long[rows.length];
-            Arrays.setAll(ids, code -> idColumn.getId(rows[code]));
+            for (int code = 0; code < ids.length; code++) {
+                ids[code] = idColumn.getId(rows[code]);
+            }
             segments.add(new Segment(position, entry.codebook().key(), new CodeFrame(dimension, ids.length), ids));
         });
         return new SubtreeFrames(segments, root.rowCount(), idPosition, root.minId(), root.maxId());
@@ -88,10 +94,10 @@ public record IndexLayout(int dimension, List<SubtreeFrames> subtrees) {
         return Arrays.copyOf(rows.array(), rows.position());
     }
 
-    /** Receives the position of a {@link CodeFrame} in the file. */
+    /** Receives the position of a {@link CodeFrame} in the file, and the axis errors of its rows, if the file has any. */
     @FunctionalInterface
     public interface FrameVisitor {
-        void visitFrame(CodeFrame frame, long position) throws IOException;
+        void visitFrame(CodeFrame frame, long position, ByteBuffer axisErrors) throws IOException;
     }
 
     /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -69,17 +70,44 @@ class PatchTest {
     }
 
     /** The first build after an upgrade has a base without axis errors. */
-    @ParameterizedTest
-    @EnumSource(names = {"RELOCATABLE", "AXIS_ERRORS"})
-    void patchRestoresTheAxisErrors(IndexFormat baseFormat) throws IOException {
+    @Test
+    void patchRestoresTheAxisErrorsAndOmitsThoseOfTheBase() throws IOException {
         RowBlock rows = generateRows(6000, 64);
-        byte[] base = writeFile(ShardContent.create(
-                baseFormat, buildContent(selectRows(rows, row -> row % 20 != 0)).subtrees(), ColumnEncoder.NONE));
-        byte[] file = writeFile(readCodebooks(base)
-                .replaceFitting(ShardContent.create(
-                        IndexFormat.AXIS_ERRORS, buildContent(rows).subtrees(), ColumnEncoder.NONE)));
+        List<Integer> patchSizes = new ArrayList<>();
+        for (IndexFormat baseFormat : List.of(IndexFormat.RELOCATABLE, IndexFormat.AXIS_ERRORS)) {
+            byte[] base = writeFile(ShardContent.create(
+                    baseFormat,
+                    buildContent(selectRows(rows, row -> row % 20 != 0)).subtrees(),
+                    ColumnEncoder.NONE));
+            byte[] file = writeFile(readCodebooks(base)
+                    .replaceFitting(ShardContent.create(
+                            IndexFormat.AXIS_ERRORS, buildContent(rows).subtrees(), ColumnEncoder.NONE)));
 
-        assertThat(applyPatch(encodePatch(file, base).orElseThrow(), base)).isEqualTo(file);
+            byte[] patch = encodePatch(file, base).orElseThrow();
+
+            assertThat(applyPatch(patch, base)).isEqualTo(file);
+            patchSizes.add(patch.length);
+        }
+        assertThat(patchSizes.getFirst() - patchSizes.getLast()).isGreaterThan(5000);
+    }
+
+    @Test
+    void scalarAndSelectedKernelsTransposeEachTile() {
+        byte[] source = new byte[600];
+        new SplittableRandom(1).nextBytes(source);
+        int[] offsets = {-1, 67, 3, 131, 195, 259, 323, 387, 451};
+        for (TileTransposer transposer : List.of(new ScalarTileTransposer(), TileTransposer.SELECTED)) {
+            byte[] target = new byte[source.length];
+
+            transposer.transposeLines(source, offsets, target, offsets, 1);
+
+            for (int line = 0; line < 8; line++) {
+                for (int index = 0; index < 64; index++) {
+                    assertThat(target[offsets[1 + index % 8] + index / 8 * 8 + line])
+                            .isEqualTo(source[offsets[1 + line] + index]);
+                }
+            }
+        }
     }
 
     @Test
