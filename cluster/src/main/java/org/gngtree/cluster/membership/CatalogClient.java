@@ -407,7 +407,7 @@ public final class CatalogClient {
             relay.followReferral(reply.referral());
             return synchronize(linearizable, null, null);
         }
-        speeds.applyReply(reply.slowNodes(), reply.slowSearchNodes(), reply.startingNodes());
+        speeds.applyReply(reply.slowNodes(), reply.slowSearchNodes(), reply.shedQuarterCounts(), reply.startingNodes());
         timedOutNodes = reply.timedOutNodes();
         lowSpaceNodes = reply.lowSpaceNodes();
         silenceNanos = Objects.requireNonNullElse(reply.silenceNanos(), silenceNanos);

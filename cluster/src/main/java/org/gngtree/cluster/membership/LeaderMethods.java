@@ -65,7 +65,8 @@ public final class LeaderMethods {
      * @param referral if set, the update is empty, and the sender must repeat its request after it has called the relay
      * @param epoch the epoch of the leader
      * @param transferId the argument for {@link #CONFIRM_RECEIPT} if the update is large
-     * @param slowSearchNodes the slow nodes that searches avoid
+     * @param slowSearchNodes the workers whose shards are all searched on other replicas
+     * @param shedQuarterCounts how many quarters of each slow worker's shards are; null below feature level 2
      * @param silenceNanos for how long each unresponsive node has been silent; null except in the reply to a coordinator's heartbeat
      * @param unconfirmedReason why the leader's catalog may lack commits; null once it is known to be the latest
      */
@@ -77,6 +78,7 @@ public final class LeaderMethods {
             Set<String> timedOutNodes,
             Set<String> slowNodes,
             Set<String> slowSearchNodes,
+            @Nullable Map<String, Integer> shedQuarterCounts,
             Set<String> startingNodes,
             Set<String> lowSpaceNodes,
             @Nullable Map<String, Long> silenceNanos,

@@ -192,8 +192,13 @@ public final class Leadership {
                 getCatalog().findEpoch(),
                 transferId,
                 timedOutNodes,
-                speedTracker.addReport(request.speedReport(), getCatalog(), timedOutNodes),
+                speedTracker.addReport(
+                        request.speedReport(),
+                        getCatalog(),
+                        timedOutNodes,
+                        Heartbeat.getInterval(catalog.members().size())),
                 speedTracker.getSlowSearchNodes(),
+                speedTracker.findShedQuarterCounts(getCatalog()),
                 speedTracker.listStartingNodes(getCatalog(), timedOutNodes),
                 failureDetector.getLowSpaceNodes(),
                 heartbeat != null && isCoordinator(heartbeat.node())

@@ -159,8 +159,13 @@ public final class Peers implements NodeCaller {
 
     /** Like {@link #orderByHealth}, for the calls of queries, which avoid fewer slow nodes, and try starting nodes after all other reachable ones. */
     public List<String> orderForQueries(List<String> nodes) {
+        return orderForQueries(nodes, catalogClient.getSpeeds()::isSlowForSearches);
+    }
+
+    /** The same for a call that avoids the nodes that match {@code isSlow}. */
+    public List<String> orderForQueries(List<String> nodes, Predicate<String> isSlow) {
         NodeSpeeds speeds = catalogClient.getSpeeds();
-        List<String> ordered = orderNodes(nodes, speeds::isSlowForSearches, Duration.ZERO);
+        List<String> ordered = orderNodes(nodes, isSlow, Duration.ZERO);
         if (speeds.hasStartingNodes()) {
             List<String> lastNodes = ordered.stream()
                     .filter(node -> speeds.isStarting(node) || isSuspected(node))

@@ -5,6 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -42,7 +44,7 @@ public final class SearchCalls {
         return latencies;
     }
 
-    /** Passes the node of each call that needs a progress check to {@code listener}. Returns this object. */
+    /** Passes the node of each call that needs a progress check or is refused to {@code listener}. Returns this object. */
     public SearchCalls reportLateNodesTo(Consumer<String> listener) {
         lateNodeListener = listener;
         return this;
@@ -65,7 +67,11 @@ public final class SearchCalls {
         runningCalls.put(call, new Call(name, requestId));
         call.whenComplete((_, error) -> {
             runningCalls.remove(call);
-            if (error == null || !Rpc.isUnreachable(Tasks.toApiException(error))) {
+            ApiException failure = error == null ? null : Tasks.toApiException(error);
+            if (failure != null && failure.getCode() == ErrorCode.OVERLOADED) {
+                lateNodeListener.accept(name);
+            }
+            if (failure == null || !Rpc.isUnreachable(failure)) {
                 recordReply(name);
             }
         });

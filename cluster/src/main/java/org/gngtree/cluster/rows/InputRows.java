@@ -210,6 +210,7 @@ public final class InputRows {
                     replicasByRange.values(),
                     worker -> !node.peers().isAvoided(worker)
                             && !node.catalogClient().getSpeeds().isStarting(worker)
+                            && !node.catalogClient().getSpeeds().isShedding(worker)
                             && !latencies.isStalled(worker));
             replicasByRange.replaceAll((range, replicas) -> cover.assignChunk(replicas, range.end() - range.start()));
         }

@@ -1,10 +1,13 @@
 package org.gngtree.cluster.speed;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.gngtree.cluster.rpc.StragglerMonitor;
+import org.jspecify.annotations.Nullable;
 
 /** Collects this node's next {@link SpeedReport}, and holds the leader's conclusions from those of all nodes. Thread-safe. */
 public final class NodeSpeeds implements StragglerMonitor {
@@ -13,7 +16,7 @@ public final class NodeSpeeds implements StragglerMonitor {
     private final Set<String> lateSearchNodes = ConcurrentHashMap.newKeySet();
     private volatile LocalState localState = LocalState.STARTED;
     private volatile Set<String> slowNodes = Set.of();
-    private volatile Set<String> slowSearchNodes = Set.of();
+    private volatile Map<String, Integer> shedQuarterCounts = Map.of();
     private volatile Set<String> startingNodes = Set.of();
 
     @Override
@@ -31,9 +34,25 @@ public final class NodeSpeeds implements StragglerMonitor {
         return slowNodes.contains(node);
     }
 
-    /** Returns whether queries avoid {@code node}. Those of a slow node that answers them in time stay there. */
+    /** Returns whether {@code node} sheds the searches of all its shards. A slow node that answers them in time keeps them. */
     public boolean isSlowForSearches(String node) {
-        return slowSearchNodes.contains(node);
+        return shedQuarterCounts.getOrDefault(node, 0) == SearchShedding.QUARTER_COUNT;
+    }
+
+    /** Returns whether {@code node} sheds the searches of any shard. */
+    public boolean isShedding(String node) {
+        return shedQuarterCounts.containsKey(node);
+    }
+
+    /** Returns whether {@code node} sheds the searches of index {@code indexName}. The names of consecutive shards are in different quarters. */
+    public boolean isShed(String node, String indexName) {
+        return Math.floorMod(indexName.hashCode(), SearchShedding.QUARTER_COUNT)
+                < shedQuarterCounts.getOrDefault(node, 0);
+    }
+
+    /** Reports that a search of ordinary cost on {@code node} took far longer than usual, or was refused. */
+    public void reportLateSearch(String node) {
+        lateSearchNodes.add(node);
     }
 
     /** Returns the monitor of searches. They are hedged so early that a lost race does not make a node slow. */
@@ -83,9 +102,16 @@ public final class NodeSpeeds implements StragglerMonitor {
                 drainNames(lateSearchNodes));
     }
 
-    public void applyReply(Set<String> newSlowNodes, Set<String> newSlowSearchNodes, Set<String> newStartingNodes) {
+    /** Takes the leader's conclusions. Without {@code newQuarterCounts}, only {@code slowSearchNodes} shed searches. */
+    public void applyReply(
+            Set<String> newSlowNodes,
+            Set<String> slowSearchNodes,
+            @Nullable Map<String, Integer> newQuarterCounts,
+            Set<String> newStartingNodes) {
         slowNodes = newSlowNodes;
-        slowSearchNodes = newSlowSearchNodes;
+        shedQuarterCounts = newQuarterCounts != null
+                ? newQuarterCounts
+                : slowSearchNodes.stream().collect(Collectors.toMap(name -> name, _ -> SearchShedding.QUARTER_COUNT));
         startingNodes = newStartingNodes;
     }
 

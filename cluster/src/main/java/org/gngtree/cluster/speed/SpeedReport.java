@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
  * @param isStarting whether {@code sender} is still loading its indexes or warming up
  * @param overdueNodes the nodes on which a call took far longer than its siblings
  * @param stragglers the nodes that lost a race against a hedged call
- * @param lateSearchNodes the nodes on which a search was overdue or lost such a race
+ * @param lateSearchNodes the nodes on which a search was late or refused
  */
 public record SpeedReport(
         String sender,

@@ -1,16 +1,25 @@
 package org.gngtree.cluster.speed;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +35,7 @@ public final class SpeedTracker {
     private final Runnable markListener;
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private final Set<String> startingNodes = new TreeSet<>();
-    private final SlowSearchNodes searches = new SlowSearchNodes();
-    private Set<String> slowSearchNodes = Set.of();
+    private final SearchShedding shedding;
     private boolean isProbing;
     private long removalNanoTime;
 
@@ -37,10 +45,12 @@ public final class SpeedTracker {
         this.scheduler = scheduler;
         this.caller = caller;
         removalNanoTime = scheduler.getNanoTime();
+        shedding = new SearchShedding(removalNanoTime);
     }
 
     /** Records {@code report}, starts a probe if one is due, and returns the slow nodes. */
-    public synchronized Set<String> addReport(SpeedReport report, Catalog catalog, Set<String> timedOutNodes) {
+    public synchronized Set<String> addReport(
+            SpeedReport report, Catalog catalog, Set<String> timedOutNodes, Duration reportInterval) {
         // A poll can end a node's timeout before its first report arrives.
         startingNodes.addAll(timedOutNodes);
         if (report.isStarting()) {
@@ -59,17 +69,44 @@ public final class SpeedTracker {
             removalNanoTime = nanoTime;
             detector.removeNodes(isDown);
         }
-        slowSearchNodes = searches.addReport(
-                report, slowNodes, nanoTime, catalog.members().size() - timedOutNodes.size());
+        // Behind a slow link, all peers seem late.
+        if (!slowNodes.contains(report.sender())) {
+            shedding.addReport(report.lateSearchNodes());
+        }
+        if (shedding.hasPeriodElapsed(reportInterval, nanoTime)) {
+            endSheddingPeriod(catalog, timedOutNodes, slowNodes, nanoTime);
+        }
         if (!isProbing) {
             detector.selectProbeTarget(nanoTime).ifPresent(target -> startProbe(target, catalog));
         }
         return slowNodes;
     }
 
-    /** Returns the slow nodes that searches avoid. */
+    private void endSheddingPeriod(Catalog catalog, Set<String> timedOutNodes, Set<String> slowNodes, long nanoTime) {
+        Set<String> liveWorkers = catalog.members().values().stream()
+                .map(Member::descriptor)
+                .filter(node -> node.role() == NodeRole.WORKER && !timedOutNodes.contains(node.name()))
+                .map(NodeDescriptor::name)
+                .collect(Collectors.toSet());
+        Map<String, Integer> oldCounts = shedding.getShedQuarterCounts();
+        shedding.endPeriod(liveWorkers, slowNodes, nanoTime);
+        shedding.getShedQuarterCounts().forEach((name, count) -> {
+            if (count > oldCounts.getOrDefault(name, 0)) {
+                LOG.info("Searches on {} are late, so other replicas answer for {}/4 of its shards", name, count);
+            }
+        });
+    }
+
+    /** Returns the workers that shed all their searches. */
     public synchronized Set<String> getSlowSearchNodes() {
-        return slowSearchNodes;
+        Map<String, Integer> counts = new TreeMap<>(shedding.getShedQuarterCounts());
+        counts.values().removeIf(count -> count < SearchShedding.QUARTER_COUNT);
+        return counts.keySet();
+    }
+
+    /** Returns how many quarters of its shards each shedding worker leaves to other replicas; null below feature level 2. */
+    public synchronized @Nullable Map<String, Integer> findShedQuarterCounts(Catalog catalog) {
+        return catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? shedding.getShedQuarterCounts() : null;
     }
 
     /** Returns none while over a third of the workers start, because their searches would overload the others. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -163,6 +164,69 @@ class ScatterTest {
 
         assertThat(scatter.collectReplies(ITEMS)).containsExactlyInAnyOrderElementsOf(ITEMS);
         assertThat(hedgeCount).hasValueLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void diversionsFromMoreThanTwoNodesNeedTheBudget() {
+        AtomicInteger budget = new AtomicInteger(3);
+        Scatter<Integer, String> scatter = new Scatter<>(
+                (node, _) -> CompletableFuture.completedFuture(node),
+                scheduler,
+                HedgePolicy.BUILD,
+                item -> List.of("first-" + item, "second-" + item));
+
+        scatter.divertFromStalledNodes(node -> node.startsWith("first"))
+                .limitSubstitutes(() -> budget.getAndDecrement() > 0);
+
+        assertThat(scatter.collectReplies(ITEMS))
+                .hasSameSizeAs(ITEMS)
+                .filteredOn(node -> node.startsWith("second"))
+                .hasSize(5);
+    }
+
+    /** The call for item 1 ends only when that for item 0, which has lost its race, is cancelled. */
+    @Test
+    void cancelsALoserWhileOtherCallsRun() {
+        CompletableFuture<String> lastCall = new CompletableFuture<>();
+        CompletableFuture<String> lostCall = new CompletableFuture<>();
+        List<CompletableFuture<?>> cancelledCalls = new ArrayList<>();
+        Scatter<Integer, String> scatter = new Scatter<>(
+                (node, _) -> switch (node) {
+                    case "silent" -> lostCall;
+                    case "last" -> lastCall;
+                    default -> CompletableFuture.completedFuture(node);
+                },
+                scheduler,
+                POLICY,
+                item -> item == 0 ? List.of("silent", "substitute") : List.of("last"));
+
+        scatter.cancelLosersWith(call -> {
+            cancelledCalls.add(call);
+            lastCall.complete("last");
+        });
+
+        assertThat(scatter.collectReplies(List.of(0, 1))).containsExactly("substitute", "last");
+        assertThat(cancelledCalls).containsExactly(lostCall);
+    }
+
+    /** Node "a" refuses its first call. Of its substitutes, "b" serves item 0, and "c" refuses item 1. */
+    @Test
+    void repeatsOnlyTheRefusedItemsThatNoSubstituteHasServed() {
+        List<String> calls = new ArrayList<>();
+        Scatter<Integer, List<Integer>> scatter = new Scatter<>(
+                (node, items) -> {
+                    calls.add(node + items);
+                    return node.equals("c") || items.size() > 1
+                            ? CompletableFuture.failedFuture(new ApiException(ErrorCode.OVERLOADED, "refused"))
+                            : CompletableFuture.completedFuture(items);
+                },
+                scheduler,
+                HedgePolicy.BUILD,
+                List.of(List.of("a", "b"), List.of("a", "c"), List.of("d"))::get);
+
+        assertThat(scatter.repeatRefusedCalls().collectReplies(List.of(0, 1, 2)))
+                .containsExactlyInAnyOrder(List.of(0), List.of(1), List.of(2));
+        assertThat(calls).containsExactlyInAnyOrder("d[2]", "a[0, 1]", "b[0]", "c[1]", "a[1]");
     }
 
     @Test

@@ -80,7 +80,7 @@ public final class ShardRoles {
         CatalogClient catalogClient = node.catalogClient();
         return blob.replicas().stream()
                 .sorted(Comparator.comparing(catalogClient::hasHeartbeatTimedOut)
-                        .thenComparing(catalogClient.getSpeeds()::isSlowForSearches))
+                        .thenComparing(worker -> catalogClient.getSpeeds().isShed(worker, blob.name())))
                 .toList()
                 .indexOf(node.getName());
     }

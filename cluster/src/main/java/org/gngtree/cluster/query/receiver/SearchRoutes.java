@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.api.QueryPlan;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
@@ -102,18 +103,21 @@ final class SearchRoutes {
         };
     }
 
-    /** Returns {@code replicas}, starting at {@code replicaIndex}, with the unhealthy ones last. */
-    List<String> orderReplicas(List<String> replicas, int replicaIndex) {
+    /** Returns the replicas of {@code index}, starting at {@code replicaIndex}, with those last that are unhealthy or shed it. */
+    List<String> orderReplicas(Blob index, int replicaIndex) {
+        List<String> replicas = index.replicas();
         List<String> rotated = replicas;
         if (replicaIndex > 0) {
             rotated = new ArrayList<>(replicas);
             Collections.rotate(rotated, -replicaIndex);
         }
-        return node.peers().orderForQueries(rotated);
+        return node.peers()
+                .orderForQueries(
+                        rotated, name -> node.catalogClient().getSpeeds().isShed(name, index.name()));
     }
 
     List<String> orderRelays(List<String> relays) {
-        return node.peers().orderForQueries(relays);
+        return node.peers().orderForQueries(relays, node.catalogClient().getSpeeds()::isShedding);
     }
 
     private record CachedGroups(Map<String, Member> members, RelayGroups groups) {}

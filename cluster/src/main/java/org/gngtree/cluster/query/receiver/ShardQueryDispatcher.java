@@ -18,6 +18,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryPlan;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.IndexBlobs;
@@ -40,8 +41,10 @@ import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.speed.NodeSpeeds;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchResult;
 
 /**
@@ -58,6 +61,7 @@ final class ShardQueryDispatcher {
 
     private final NodeContext node;
     private final SearchRoutes routes;
+    private final NodeSpeeds speeds;
     private final Catalog catalog;
     private final SnapshotKey snapshot;
     private final RowFilter filter;
@@ -86,6 +90,7 @@ final class ShardQueryDispatcher {
             RequestMemory memory) {
         this.node = node;
         this.routes = routes;
+        this.speeds = node.catalogClient().getSpeeds();
         this.catalog = catalog;
         this.snapshot = snapshot;
         this.filter = filter;
@@ -135,7 +140,10 @@ final class ShardQueryDispatcher {
         Map<Integer, List<Target>> targetsByGroup = new TreeMap<>();
         IntFunction<String> workerLookup = createWorkerLookup();
         for (Target target : targets) {
-            String worker = target.replicaIndex == 0 ? workerLookup.apply(target.shard) : getPreferredWorker(target);
+            String worker = workerLookup.apply(target.shard);
+            if (target.replicaIndex != 0 || speeds.isShedding(worker)) {
+                worker = getPreferredWorker(target);
+            }
             targetsByGroup
                     .computeIfAbsent(groups.getGroupIndex(worker), _ -> new ArrayList<>())
                     .add(target);
@@ -236,8 +244,13 @@ final class ShardQueryDispatcher {
 
     private Scatter<Target, Reply> createWorkerScatter(
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries) {
-        return createInteractiveScatter(method, createWorkerCalls(), shardQueries, this::orderReplicas, items -> items)
-                .monitorStragglersWith(node.catalogClient().getSpeeds().createSearchMonitor(node.peers()::isSuspected));
+        SearchCalls calls = createWorkerCalls();
+        // The cost of a range query depends on its hits in the worker's shards.
+        if (shardQueries.stream().allMatch(shardQuery -> shardQuery.query() instanceof Query.Knn)) {
+            calls.reportLateNodesTo(speeds::reportLateSearch);
+        }
+        return createInteractiveScatter(method, calls, shardQueries, this::orderReplicas, items -> items)
+                .monitorStragglersWith(speeds.createSearchMonitor(node.peers()::isSuspected));
     }
 
     private <I> Scatter<I, Reply> createInteractiveScatter(
@@ -315,15 +328,15 @@ final class ShardQueryDispatcher {
 
     private IntFunction<String> createWorkerLookup() {
         return routes.getFirstReplicas(build)
-                .createLookup(this::getReplicas, replicas -> routes.orderReplicas(replicas, 0));
+                .createLookup(shard -> getIndex(shard).replicas(), node.peers()::orderForQueries);
     }
 
-    private List<String> getReplicas(int shard) {
-        return IndexBlobs.requireIndexBlob(catalog, build, shard).replicas();
+    private Blob getIndex(int shard) {
+        return IndexBlobs.requireIndexBlob(catalog, build, shard);
     }
 
     private List<String> orderReplicas(Target target) {
-        return routes.orderReplicas(getReplicas(target.shard), target.replicaIndex);
+        return routes.orderReplicas(getIndex(target.shard), target.replicaIndex);
     }
 
     /** Returns an empty name for a shard without replicas, whose search then fails with its own message. */

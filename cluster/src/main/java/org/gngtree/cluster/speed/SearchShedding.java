@@ -1,0 +1,109 @@
+package org.gngtree.cluster.speed;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Decides how many quarters of each worker's shards are searched on other replicas. A worker sheds one more quarter in each period of a run
+ * of late ones, and takes one back after a long time without such a run, so its substitutes keep their indexes. A worker that counts as slow and has
+ * late searches sheds all. See journal/search-shedding.md. Not thread-safe.
+ */
+final class SearchShedding {
+    static final int QUARTER_COUNT = 4;
+
+    /** A worker is late in a period if it has this multiple of the mean worker's reports, which no worker has in a general overload. */
+    private static final int LATE_REPORT_FACTOR = 3;
+
+    /** The reports of a single pause span fewer periods. */
+    private static final int MIN_LATE_PERIOD_COUNT = 4;
+
+    private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** A search on a substitute costs more, so all workers together shed at most the shards of one in this many, or of one. */
+    private static final int WORKERS_PER_SHEDDING_WORKER = 10;
+
+    private final Map<String, Integer> reportCounts = new HashMap<>();
+    private final Map<String, Worker> workers = new TreeMap<>();
+    private Map<String, Integer> shedQuarterCounts = Map.of();
+    private long periodStartNanoTime;
+
+    SearchShedding(long nanoTime) {
+        periodStartNanoTime = nanoTime;
+    }
+
+    /** Counts one sender's report that searches on {@code lateNodes} were late. */
+    void addReport(Set<String> lateNodes) {
+        lateNodes.forEach(name -> reportCounts.merge(name, 1, Integer::sum));
+    }
+
+    boolean hasPeriodElapsed(Duration period, long nanoTime) {
+        return nanoTime - periodStartNanoTime >= period.toNanos();
+    }
+
+    /** Evaluates the reports since the last call. */
+    void endPeriod(Set<String> liveWorkers, Set<String> slowNodes, long nanoTime) {
+        reportCounts.keySet().retainAll(liveWorkers);
+        int totalCount =
+                reportCounts.values().stream().mapToInt(Integer::intValue).sum();
+        Set<String> lateWorkers = new HashSet<>(reportCounts.keySet());
+        lateWorkers.removeIf(name -> !slowNodes.contains(name)
+                && (long) reportCounts.getOrDefault(name, 0) * liveWorkers.size()
+                        < (long) LATE_REPORT_FACTOR * totalCount);
+        lateWorkers.forEach(name -> workers.computeIfAbsent(name, _ -> new Worker(nanoTime)));
+        workers.keySet().retainAll(liveWorkers);
+        int freeQuarterCount = QUARTER_COUNT * Math.max(1, liveWorkers.size() / WORKERS_PER_SHEDDING_WORKER)
+                - workers.values().stream()
+                        .mapToInt(worker -> worker.shedQuarterCount)
+                        .sum();
+        Map<String, Integer> newCounts = new TreeMap<>();
+        for (Map.Entry<String, Worker> entry : workers.entrySet()) {
+            Worker worker = entry.getValue();
+            int step = worker.computeStep(
+                    lateWorkers.contains(entry.getKey()), slowNodes.contains(entry.getKey()), nanoTime);
+            step = Math.min(step, Math.clamp(freeQuarterCount, 0, QUARTER_COUNT - worker.shedQuarterCount));
+            worker.shedQuarterCount += step;
+            freeQuarterCount -= step;
+            if (worker.shedQuarterCount > 0) {
+                newCounts.put(entry.getKey(), worker.shedQuarterCount);
+            }
+        }
+        workers.values().removeIf(worker -> worker.shedQuarterCount < 0);
+        shedQuarterCounts = newCounts;
+        reportCounts.clear();
+        periodStartNanoTime = nanoTime;
+    }
+
+    /** Returns the workers that shed any quarter, with their number. The map does not change. */
+    Map<String, Integer> getShedQuarterCounts() {
+        return shedQuarterCounts;
+    }
+
+    /** A worker that was late recently. It is forgotten when it recovers from no quarter. */
+    private static final class Worker {
+        private int shedQuarterCount;
+        private int latePeriodCount;
+        private long recoveryStartNanoTime;
+
+        Worker(long nanoTime) {
+            recoveryStartNanoTime = nanoTime;
+        }
+
+        /** Returns the change of {@link #shedQuarterCount} that the last period calls for. */
+        int computeStep(boolean isLate, boolean isSlow, long nanoTime) {
+            latePeriodCount = isLate ? latePeriodCount + 1 : 0;
+            if (isSlow || latePeriodCount >= MIN_LATE_PERIOD_COUNT) {
+                recoveryStartNanoTime = nanoTime;
+                return isSlow ? QUARTER_COUNT : 1;
+            }
+            if (isLate || nanoTime - recoveryStartNanoTime < RECOVERY_NANOS) {
+                return 0;
+            }
+            recoveryStartNanoTime = nanoTime;
+            return -1;
+        }
+    }
+}
