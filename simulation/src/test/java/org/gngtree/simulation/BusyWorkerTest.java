@@ -3,6 +3,8 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -25,10 +27,23 @@ class BusyWorkerTest {
     void searchThatWaitsForASecondIsHedgedUnlessTheWorkerIsBusy(boolean isBusy) {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             SimulatedNode worker = prepareWorker(isBusy);
-            int usualCount = countSearchCalls(5);
+            int usualCount = countSearchCalls(1);
             worker.getMachine().setSearchSlowdown(10_000);
 
-            assertThat(countSearchCalls(5) == usualCount).isEqualTo(isBusy);
+            // One simulated delay in 100 is ten times as long, and a search that is blocked for 4 s is hedged in any
+            // case.
+            List<Integer> callCounts = new ArrayList<>();
+            while (callCounts.size() < 5) {
+                long startNanoTime = scripted.cluster.getClientProcess().getNanoTime();
+                int callCount = countSearchCalls(1);
+                if (scripted.cluster.getClientProcess().getNanoTime() - startNanoTime
+                        < Duration.ofSeconds(4).toNanos()) {
+                    callCounts.add(callCount);
+                }
+            }
+
+            assertThat(callCounts.stream().allMatch(count -> count == usualCount))
+                    .isEqualTo(isBusy);
         });
     }
 
