@@ -9,7 +9,7 @@ of data. The [small replies](build-barriers.md#small-replies) covered only those
 | A page counts the rows of a row file by their bits, and selects only those that it sends. Before, each page of 2 MB selected all rows of all slices | A moved shard of 60 pages selects its rows once instead of about 30 times (calculated) |
 | At most six of the eight bulk replies in production read row files, at the priority of the build. Copies, patches and blob pieces no longer wait behind them | Not timed |
 | The parent's codebooks are fetched during the pull, not before it | One serial call per shard (calculated) |
-| When a pull ends, the builder fetches the larger replies of its next shard in the background, page by page, within the same 1/32 of the heap. A large shard has the task memory to itself, so its pull overlapped no building | See below |
+| When a pull ends, the builder fetches the larger replies of its next shard in the background, page by page, within the same 1/32 of the heap. A large shard has the task memory to itself, so its pull overlapped no building | 4 to 13% of the bytes arrive before the leader requests their shard, with equal calls and bytes (`PullCallTest`, simulated, five seeds). Not timed |
 
 No message changed. A source of 0.5.0 omits a first reply above 16 KiB, and the builder then makes an ordinary call.
 
@@ -18,3 +18,5 @@ No message changed. A source of 0.5.0 omits a first reply above 16 KiB, and the 
 | Returning the first page of a longer reply too | A builder of 0.5.0 would take that stored page again and again from an avoided worker |
 | Fetching up to 2 MB in advance from each source | The first shard of every builder waits for the slowest source, which would have to send most of its night's rows first |
 | Calling all sources at once, and limiting only the large replies | The wait for that limit would count as the source's delay, which is the evidence for replacing it |
+| Sending rows while workers idle at the pass's barrier | The builders are not known yet. At most 0.9 s of the core would move (calculated for 13 bytes per row), and each wrong guess is sent twice |
+| Serving a first build's runs while they are [merged](bucketed-shuffle.md#merging-runs) | Nothing is merged at 2 billion rows. At 5 billion, each round of shards would take 40,000 small reads per worker, or 4 s of the core, from the merge (calculated) |

@@ -19,7 +19,6 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.rpc.Codec;
-import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Transport;
@@ -167,26 +166,14 @@ class ReplyPrefetchTest implements ClusterListener {
 
     private ClusterApi startNode(
             NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
-        Transport transport = new Transport() {
-            @Override
-            public CompletableFuture<byte[]> sendRequest(
-                    String address, TrafficClass trafficClass, String method, byte[] request) {
-                CompletableFuture<byte[]> reply =
-                        runtime.transport().sendRequest(address, trafficClass, method, request);
-                switch (Rpc.removeDestination(method)) {
-                    case SHARD_METHOD -> recordShardCall(address, request, reply);
-                    case PREFETCH_METHOD ->
-                        reply.thenAccept(bytes -> recordPrefetch(descriptor.name(), address, request, bytes));
-                    default -> {}
-                }
-                return reply;
+        Transport transport = new ObservedTransport(runtime.transport(), (address, method, request, reply) -> {
+            switch (method) {
+                case SHARD_METHOD -> recordShardCall(address, request, reply);
+                case PREFETCH_METHOD ->
+                    reply.thenAccept(bytes -> recordPrefetch(descriptor.name(), address, request, bytes));
+                default -> {}
             }
-
-            @Override
-            public void startListening(Handler handler) {
-                runtime.transport().startListening(handler);
-            }
-        };
+        });
         return NodeFactory.PRODUCTION.startNode(
                 descriptor, settings, new NodeRuntime(runtime.scheduler(), transport, runtime.disk()), log);
     }
