@@ -96,7 +96,8 @@ public final class ShardBuilder {
                 .filter(previous -> !store.checkBlob(previous.blob(), Scheduler.WorkClass.DISK))
                 .ifPresent(previous -> results.removeKeys(index -> index == request.shardIndex()));
         RowBlockPool pool = workspace.getStageState(
-                RowBlockPool.class, () -> new RowBlockPool(workspace.getInput().dimension()));
+                RowBlockPool.class,
+                () -> RowBlockPool.createForShards(workspace.getInput().dimension(), node.scheduler()));
         try (ShardStorer storer = new ShardStorer(storerServices, workspace.getInput(), request)) {
             ShardResult result = results.getValue(
                     request.shardIndex(),

@@ -32,6 +32,7 @@ import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.shard.ShardColumn;
 import org.gngtree.core.shard.ShardIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index files that are resident on this worker. A file's name determines its contents, so an entry stays valid if the
@@ -53,7 +54,7 @@ public final class ShardCache {
     private static final int MIN_DEMAND_LOAD_COUNT = 2;
 
     /** The budget that allows one more concurrent load. */
-    private static final long BUDGET_BYTES_PER_LOAD = 1L << 30;
+    private static final long BUDGET_BYTES_PER_LOAD = 3L << 29;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -64,6 +65,9 @@ public final class ShardCache {
 
     /** Bounds the loads on demand, together with the indexes that are in use beyond the budget. */
     private final Semaphore demandPermits;
+
+    /** The same for standby indexes, so that no other index waits behind them. */
+    private final Semaphore standbyPermits;
 
     /** Searches share their loads, but never wait for a preload, which queues behind build tasks. */
     private final Map<String, List<CompletableFuture<Lease>>> waitersByName = new HashMap<>();
@@ -78,7 +82,9 @@ public final class ShardCache {
         this.store = store;
         long budgetBytes = node.memory().getLimitBytes(MemoryPool.SHARD_CACHE);
         this.reservation = node.memory().openReservation(MemoryPool.SHARD_CACHE);
-        this.demandPermits = new Semaphore(MIN_DEMAND_LOAD_COUNT + (int) (budgetBytes / BUDGET_BYTES_PER_LOAD), true);
+        int permitCount = MIN_DEMAND_LOAD_COUNT + (int) (budgetBytes / BUDGET_BYTES_PER_LOAD);
+        this.demandPermits = new Semaphore(permitCount, true);
+        this.standbyPermits = new Semaphore(permitCount - 1, true);
         node.memory().setReclaimer(this::enforceLimits);
     }
 
@@ -189,7 +195,9 @@ public final class ShardCache {
     }
 
     private Lease loadOnDemand(String name) {
-        demandPermits.acquireUninterruptibly();
+        boolean isStandby = roles.isStandby(name);
+        Semaphore permits = isStandby ? standbyPermits : demandPermits;
+        permits.acquireUninterruptibly();
         boolean isTransient = false;
         try {
             Optional<Lease> preloaded = tryAcquireShard(name);
@@ -199,7 +207,8 @@ public final class ShardCache {
             node.workCounters().addCount(WorkCounters.Event.INDEX_LOAD, 1);
             ShardPriority priority = getPriority(name, true);
             displaceEntries(priority, estimateBytes(name));
-            Entry entry = loadEntry(name, Scheduler.WorkClass.EXPENSIVE_QUERY);
+            Entry entry =
+                    loadEntry(name, isStandby ? Scheduler.WorkClass.BATCH_QUERY : Scheduler.WorkClass.EXPENSIVE_QUERY);
             if (tryMakeRoom(entry, priority)) {
                 // The lease keeps the entry until the searches have theirs.
                 Lease lease = new Lease(entry);
@@ -207,11 +216,11 @@ public final class ShardCache {
                 return lease;
             }
             isTransient = true;
-            entry.isTransient = true;
+            entry.transientPermits = permits;
             return new Lease(entry);
         } finally {
             if (!isTransient) {
-                demandPermits.release();
+                permits.release();
             }
         }
     }
@@ -329,7 +338,7 @@ public final class ShardCache {
     /** Counts the present size of a leased {@code entry}, unless another has replaced it, and returns the difference. */
     private synchronized long recountEntry(Entry entry) {
         long byteCount = entry.shard.getMemoryBytes();
-        return entry.isTransient || entry.equals(entries.get(entry.name))
+        return entry.transientPermits != null || entry.equals(entries.get(entry.name))
                 ? byteCount - entry.countedBytes.getAndSet(byteCount)
                 : 0;
     }
@@ -419,15 +428,15 @@ public final class ShardCache {
 
         @Override
         public void close() {
-            boolean isDropped;
+            Semaphore releasedPermits;
             synchronized (ShardCache.this) {
                 entry.leaseCount--;
                 entry.lastUseNanoTime = node.scheduler().getNanoTime();
-                isDropped = entry.isTransient && entry.leaseCount == 0;
+                releasedPermits = entry.leaseCount == 0 ? entry.transientPermits : null;
             }
-            if (isDropped) {
+            if (releasedPermits != null) {
                 releaseBytesAbove(entry, 0);
-                demandPermits.release();
+                releasedPermits.release();
             }
         }
     }
@@ -438,8 +447,8 @@ public final class ShardCache {
         private final ShardIndex shard;
         private final AtomicLong countedBytes;
 
-        /** Whether the entry is outside the cache, and holds a permit until its last lease ends. */
-        private boolean isTransient;
+        /** Null unless the entry is outside the cache. It then holds one of these permits until its last lease ends. */
+        private @Nullable Semaphore transientPermits;
 
         private boolean wasRequested;
         private int leaseCount;
