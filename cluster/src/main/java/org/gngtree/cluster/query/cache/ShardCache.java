@@ -50,6 +50,12 @@ public final class ShardCache {
     /** An index is in use for this long after a request. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
+    /**
+     * While build tasks run, the serving and upcoming indexes take at most this part of the heap. With more, the collector marks continuously,
+     * which costs more than loading the remainder afterwards. See journal/K752-full-collections.md.
+     */
+    private static final double BUILDING_FRACTION = 3.0 / 8;
+
     /** One index is searched while the next is read. */
     private static final int MIN_DEMAND_LOAD_COUNT = 2;
 
@@ -123,6 +129,13 @@ public final class ShardCache {
                 name, () -> matchesEntry(name, entry -> !entry.shard.isPagedOut()) || tryPreload(name));
     }
 
+    /** Like {@link #preloadShard}, but leaves room for the further tasks of the build. */
+    boolean preloadShardDuringBuild(String name) {
+        return sumEntryBytes(ShardPriority.UPCOMING) + store.getSize(name)
+                        <= node.memory().getFractionBytes(BUILDING_FRACTION)
+                && preloadShard(name);
+    }
+
     /** Loads the indexes that are about to be searched, and evicts those of other versions once they are idle. */
     void maintainShards() {
         Map<String, Integer> ranksByName = new TreeMap<>();
@@ -135,24 +148,22 @@ public final class ShardCache {
                 .filter(entry -> !ranksByName.containsKey(entry.name) && isUnusedFor(entry, OLD_VERSION_TIMEOUT))
                 .forEach(this::evictEntry);
         enforceLimits();
-        // The next task of a build would evict the indexes that were loaded between two of its steps.
-        boolean isBuilding = node.memory().getReservedBytes(MemoryPool.BUILD_TASKS) > 0;
-        List<String> names = ranksByName.keySet().stream()
-                .filter(name -> ranksByName.get(name) != ShardRoles.NO_RANK && (!isBuilding || roles.isServing(name)))
-                .toList();
-        for (String name : sortByUrgency(names, ranksByName)) {
-            if (!preloadShard(name)) {
+        for (String name : sortByUrgency(ranksByName)) {
+            // The next step of a build task would evict the indexes that were loaded between two of them.
+            boolean isDeferred = node.memory().getReservedBytes(MemoryPool.BUILD_TASKS) > 0 && !roles.isServing(name);
+            if (!isDeferred && !preloadShard(name)) {
                 return;
             }
         }
     }
 
-    private synchronized List<String> sortByUrgency(List<String> names, Map<String, Integer> ranksByName) {
+    private synchronized List<String> sortByUrgency(Map<String, Integer> ranksByName) {
         Set<String> usedNames = entries.values().stream()
                 .filter(this::isInUse)
                 .map(entry -> entry.name)
                 .collect(Collectors.toSet());
-        return names.stream()
+        return ranksByName.keySet().stream()
+                .filter(name -> ranksByName.get(name) != ShardRoles.NO_RANK)
                 .sorted(Comparator.<String, Integer>comparing(ranksByName::get)
                         .thenComparing(name -> !usedNames.contains(name)))
                 .toList();

@@ -15,7 +15,7 @@ enum ShardPriority {
     /** A standby index, or one of an older version, that a request has used recently. */
     REQUESTED(1, true),
     /** Any other index. Its small limit keeps the reservations of other pools from evicting it, which would reload it repeatedly. */
-    STANDBY(1.0 / 3, false);
+    STANDBY(9.0 / 32, false);
 
     private final double maxHeapFraction;
     private final boolean isSearched;

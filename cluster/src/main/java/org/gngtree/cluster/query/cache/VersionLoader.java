@@ -152,7 +152,7 @@ public final class VersionLoader {
 
     /** Loads the stored shard {@code name}, which {@link #markBuiltShard} has marked, if it fits. */
     public void preloadShard(String name) {
-        shards.preloadShard(name);
+        shards.preloadShardDuringBuild(name);
     }
 
     /**
