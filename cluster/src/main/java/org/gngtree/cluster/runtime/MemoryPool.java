@@ -42,7 +42,7 @@ public enum MemoryPool {
     TRANSFERS(1.0 / 16, 16),
     /** Partitions that a worker sorts for the shuffle, samples that it encodes, and the buffers of its index writers. */
     SORTS(1.0 / 8, 16),
-    /** Samples and sorted rows of builds, which can be recomputed. */
+    /** Samples, sorted rows and manifest parts of builds, which can be recomputed or fetched again. */
     BUILD_CACHE(1.0 / 4, 0),
     /** The training samples of earlier builds, which save the next one a disk read per sampled row. */
     SAMPLE_CACHE(1.0 / 64, 0),

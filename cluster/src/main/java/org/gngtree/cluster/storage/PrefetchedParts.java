@@ -10,7 +10,7 @@ import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 
-/** The parts of unfinished manifests that this node has received, as far as {@link MemoryPool#MANIFEST_CACHE} has room. Thread-safe. */
+/** The parts of unfinished manifests that this node has received, as far as {@link MemoryPool#BUILD_CACHE} has room. Thread-safe. */
 final class PrefetchedParts {
     private final MemoryBudget memory;
     private final Memoizer<String, Optional<byte[]>> fetches = new Memoizer<>();
@@ -38,7 +38,7 @@ final class PrefetchedParts {
     }
 
     private Optional<byte[]> addPart(Blob part, Supplier<Optional<byte[]>> fetcher) {
-        MemoryBudget.Reservation reservation = memory.openReservation(MemoryPool.MANIFEST_CACHE);
+        MemoryBudget.Reservation reservation = memory.openReservation(MemoryPool.BUILD_CACHE);
         Optional<byte[]> contents = Optional.empty();
         try {
             if (reservation.tryResize(part.size())) {
