@@ -23,7 +23,7 @@ public final class SubtreePlacement {
     static final double MAX_LOAD_FACTOR = 1.03;
 
     /** A worker is overloaded once its excess is above this fraction of its local rows. Less is within the noise of the speeds, and not worth a move. */
-    private static final double MIN_EXCESS_FRACTION = 0.07;
+    private static final double MIN_EXCESS_FRACTION = 0.1;
 
     /** With a smaller fraction of its rows on every worker, a subtree is placed with its neighbours instead. */
     private static final double MIN_LOCAL_FRACTION = 0.1;
@@ -32,7 +32,7 @@ public final class SubtreePlacement {
     private static final double MIN_BENEFIT_FRACTION = 0.1;
 
     /** The further cost per row of a move to a worker that has no adjacent subtree, since queries then call one more worker. */
-    private static final double SPLIT_COST = 0.25;
+    private static final double SPLIT_COST = 1;
 
     private static final int NO_WORKER = -1;
 

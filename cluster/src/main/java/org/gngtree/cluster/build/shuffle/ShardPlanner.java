@@ -31,13 +31,18 @@ import org.gngtree.core.shuffle.SubtreePlacement;
 import org.gngtree.core.shuffle.WorkerShares;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Divides the subtrees of a build among the workers, and each worker's among shards, by their speeds. See journal/subtree-placement.md
  * and journal/speed-placement.md.
  */
 public final class ShardPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardPlanner.class);
+
     private static final int SCATTERED_REGION_COUNT = 8;
+    private static final int LOGGED_SHARE_COUNT = 8;
 
     /** A worker with a lower weight gets no standby replicas, which would take most of its time. */
     private static final double MIN_STANDBY_WEIGHT = 0.6;
@@ -88,11 +93,12 @@ public final class ShardPlanner {
         int[] treeNodeIds = tree.getSubtreeNodeIds();
         int[] subtreeByNodeId = new int[tree.getTreeNodeCount()];
         IntStream.range(0, treeNodeIds.length).forEach(subtree -> subtreeByNodeId[treeNodeIds[subtree]] = subtree);
+        double[] weights = computeWeights(workers);
         SubtreePlacement placement = new SubtreePlacement(
                 Arrays.stream(treeNodeIds)
                         .mapToLong(treeNodeId -> tree.getSpec(treeNodeId).rowCount())
                         .toArray(),
-                computeWeights(workers),
+                weights,
                 input.computeLoadLimit(workers.size()));
         for (int worker = 0; worker < workers.size(); worker++) {
             NodeStatistics counts = assignment.decodeCounts(workers.get(worker));
@@ -110,7 +116,16 @@ public final class ShardPlanner {
             shards.addAll(ancestry.packSubtrees(ownNodeIds, input.subtreeRowLimit()));
             builders.addAll(Collections.nCopies(shards.size() - builders.size(), workers.get(worker)));
         }
-        return ShardLayout.fromPlan(ShardPlan.fromShards(tree, shards), builders);
+        ShardPlan plan = ShardPlan.fromShards(tree, shards);
+        LOG.info(
+                "Planned {} shards that move {} rows; the smallest shares in percent are {}",
+                shards.size(),
+                assignment.countRows(plan, builders).movedRowCount(),
+                sortByWeight(weights)
+                        .limit(LOGGED_SHARE_COUNT)
+                        .map(index -> workers.get(index) + "=" + Math.round(100 * weights[index]))
+                        .toList());
+        return ShardLayout.fromPlan(plan, builders);
     }
 
     /** Returns the task of each shard, weighted by its {@link MoveCosts cost} on its element of {@code builders}, which is empty without a layout. */
@@ -130,10 +145,8 @@ public final class ShardPlanner {
         recordExcludedWorkers();
         List<String> workers = node.peers().listTargetWorkers();
         double[] weights = computeWeights(workers);
-        List<String> slowWorkers = IntStream.range(0, weights.length)
+        List<String> slowWorkers = sortByWeight(weights)
                 .filter(index -> weights[index] < MIN_STANDBY_WEIGHT)
-                .boxed()
-                .sorted(Comparator.comparingDouble(index -> weights[index]))
                 .map(workers::get)
                 .toList();
         return laggards -> Stream.concat(laggards.stream(), slowWorkers.stream())
@@ -164,6 +177,11 @@ public final class ShardPlanner {
         node.peers().listTargetWorkers().stream()
                 .filter(worker -> !builders.contains(worker))
                 .forEach(shares::markSlow);
+    }
+
+    /** Returns the indexes of {@code weights} from the smallest weight up. */
+    private static Stream<Integer> sortByWeight(double[] weights) {
+        return IntStream.range(0, weights.length).boxed().sorted(Comparator.comparingDouble(index -> weights[index]));
     }
 
     private double[] computeWeights(List<String> workers) {
