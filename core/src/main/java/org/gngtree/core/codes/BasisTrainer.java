@@ -31,7 +31,8 @@ final class BasisTrainer {
         Normalization normalization = Normalization.fitRows(rows, sampleRows);
         float[][] sample = new float[sampleRows.length][dimension];
         for (int index = 0; index < sample.length; index++) {
-            normalization.normalizeRow(rows.getValues(), sampleRows[index] * dimension, sample[index], 0);
+            normalization.normalizeAxes(
+                    rows.getValues(), sampleRows[index] * dimension, 0, dimension, sample[index], 0);
         }
         float[] weights = new float[dimension * GROUP_AXIS_COUNT];
         for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {

@@ -4,31 +4,16 @@ import static org.gngtree.core.codes.CodeSegment.FULL_BLOCK_SIZE;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Writes and unpacks the columns of a {@link CodeSegment}, eight rows at a time. */
+/** Unpacks the columns of a {@link CodeSegment}, eight rows at a time. */
 final class CodePacking {
     static final long HIGH_BITS = 0xC0C0C0C0C0C0C0C0L;
 
     private static final int PART_COUNT = 3;
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     private static final ValueLayout.OfLong WORDS = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private CodePacking() {}
-
-    /** Stores one column of a packed stage at {@code offset}. The stages before it must be stored first. */
-    static void packColumn(byte[] codes, byte[][] stages, int stage, int offset) {
-        for (int part = 1; part <= PART_COUNT; part++) {
-            byte[] target = stages[stage - part];
-            for (int row = 0; row < CodeSegment.BLOCK_ROW_COUNT; row += Long.BYTES) {
-                long bits = (long) LONGS.get(codes, row) << (2 * part) & HIGH_BITS;
-                LONGS.set(target, offset + row, (long) LONGS.get(target, offset + row) | bits);
-            }
-        }
-    }
 
     /** Stores the 16 columns of a packed block at {@code offset} of the buffer of a {@link TileReader}, from the three stages before it. */
     static void unpackBlock(MemorySegment buffer, int offset) {

@@ -13,17 +13,32 @@ interface EncoderKernels {
 
     int TILE_SIZE = CodeSegment.BLOCK_ROW_COUNT * CodeBasis.GROUP_AXIS_COUNT;
 
-    /** The rows per call of {@link #multiplyRows}. */
-    int MULTIPLIED_ROW_COUNT = 8;
+    /** The first axis of the packed stage in a group. */
+    int PACKED_AXIS = (CodeSegment.GROUP_STAGE_COUNT - 1) * CodeSegment.STAGE_AXIS_COUNT;
 
-    /** Applies {@link Normalization#normalizeRow}. Requires {@link Normalization#isExactInFloat32}. */
-    void normalizeRow(Normalization normalization, float[] values, int offset, float[] target, int targetOffset);
+    int PROJECTED_ROW_COUNT = 8;
+
+    /** Applies {@link Normalization#normalizeAxes}. Requires {@link Normalization#isExactInFloat32}. */
+    void normalizeAxes(
+            Normalization normalization,
+            float[] values,
+            int offset,
+            int firstAxis,
+            int axisCount,
+            float[] target,
+            int targetOffset);
+
+    /** Multiplies the rows of {@code tile} by the group of {@code weights} at {@code firstAxis}, by fused multiply-add in axis order. */
+    void multiplyTile(float[] weights, int firstAxis, int axisCount, float[] tile, float[] products);
+
+    /** Stores, from {@code points[offset]} on, the 16 coordinates of stage 0 of each of the {@link #PROJECTED_ROW_COUNT} rows at {@code rowOffsets}. */
+    void projectRows(CodeBasis basis, float[] values, int[] rowOffsets, float[] points, int offset);
 
     /**
-     * Multiplies the rows at {@code values[rowOffsets[i]]} by {@code matrix}, by fused multiply-add in axis order, and stores the product of
-     * row i from {@code products[offset + i * stride]} on.
+     * For each of the 16 coordinates, sums the differences between the first {@code count} points at {@code offsets} and the first of them, and
+     * the squares of those differences.
      */
-    void multiplyRows(Matrix matrix, float[] values, int[] rowOffsets, float[] products, int offset, int stride);
+    void sumDifferences(float[] points, int[] offsets, int count, float[] sums, float[] squareSums);
 
     /** Stores the cells of the group at {@code firstAxis} in {@code cells}, and replaces each value of {@code tile} by the offset of its cell's centre from it. */
     void quantizeTile(CodeGrid grid, int firstAxis, int axisCount, float[] tile, Cells cells);
@@ -33,13 +48,6 @@ interface EncoderKernels {
 
     /** Raises each row's element of {@code magnitudes} to its largest magnitude in the finite {@code tile}. */
     void raiseMagnitudes(float[] tile, float[] magnitudes);
-
-    /**
-     * One group of {@link CodeBasis#weights} or of its inverse.
-     *
-     * @param outputCount the number of outputs to compute, in whole stages
-     */
-    record Matrix(float[] weights, int firstAxis, int axisCount, int outputCount) {}
 
     /**
      * The quantized form of a tile.
@@ -55,16 +63,26 @@ interface EncoderKernels {
                     new int[CodeBasis.GROUP_AXIS_COUNT]);
         }
 
-        /** Copies the codes of all rows on {@code axis} to {@code column[offset]}. */
-        void copyColumn(int axis, byte[] column, int offset) {
+        /**
+         * Copies the codes of all rows on {@code axis}, which precedes {@link #PACKED_AXIS}, to {@code column[offset]}, with their bits of the
+         * packed stage if the group's {@code axisCount} axes reach that far. See {@link CodeSegment}.
+         */
+        void copyColumn(int axis, int axisCount, byte[] column, int offset) {
+            int packedAxis = PACKED_AXIS + axis % CodeSegment.STAGE_AXIS_COUNT;
+            int shift = 2 * (packedAxis - axis) / CodeSegment.STAGE_AXIS_COUNT;
+            long mask = packedAxis < axisCount ? CodePacking.HIGH_BITS : 0;
             for (int pair = 0; pair < CodeSegment.BLOCK_ROW_COUNT / Long.BYTES; pair++) {
-                int index = 2 * pair * CodeBasis.GROUP_AXIS_COUNT + axis;
                 Buffers.LONGS.set(
                         column,
                         offset + pair * Long.BYTES,
-                        Integer.toUnsignedLong(codes[index])
-                                | ((long) codes[index + CodeBasis.GROUP_AXIS_COUNT] << Integer.SIZE));
+                        joinWords(pair, axis) | (joinWords(pair, packedAxis) << shift & mask));
             }
+        }
+
+        private long joinWords(int pair, int axis) {
+            int index = 2 * pair * CodeBasis.GROUP_AXIS_COUNT + axis;
+            return Integer.toUnsignedLong(codes[index])
+                    | ((long) codes[index + CodeBasis.GROUP_AXIS_COUNT] << Integer.SIZE);
         }
     }
 }

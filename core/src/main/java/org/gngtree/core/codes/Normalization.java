@@ -65,7 +65,7 @@ record Normalization(float[] centre, double scale) {
     }
 
     /**
-     * Returns whether float32 arithmetic gives the bits of {@link #normalizeRow}. Rounding a difference to float64 first never changes
+     * Returns whether float32 arithmetic gives the bits of {@link #normalizeAxes}. Rounding a difference to float64 first never changes
      * its float32 value. Within these limits a difference that overflows is clamped anyway, and one whose product is subnormal is exact.
      */
     boolean isExactInFloat32() {
@@ -79,15 +79,15 @@ record Normalization(float[] centre, double scale) {
 
     float[] normalizeVector(float[] vector) {
         float[] normalized = new float[centre.length];
-        normalizeRow(vector, 0, normalized, 0);
+        normalizeAxes(vector, 0, 0, centre.length, normalized, 0);
         return normalized;
     }
 
-    /** Stores the coordinates of the row at {@code values[offset]} from {@code target[targetOffset]} on. */
-    void normalizeRow(float[] values, int offset, float[] target, int targetOffset) {
-        for (int axis = 0; axis < centre.length; axis++) {
+    /** Stores {@code axisCount} coordinates of the row at {@code values[offset]}, from {@code firstAxis} on, at {@code target[targetOffset]}. */
+    void normalizeAxes(float[] values, int offset, int firstAxis, int axisCount, float[] target, int targetOffset) {
+        for (int axis = firstAxis; axis < firstAxis + axisCount; axis++) {
             float value = (float) (((double) values[offset + axis] - centre[axis]) * scale);
-            target[targetOffset + axis] =
+            target[targetOffset + axis - firstAxis] =
                     Math.abs(value) <= MAX_COORDINATE ? value : Math.copySign(MAX_COORDINATE, value);
         }
     }

@@ -18,6 +18,8 @@ final class RowSorter {
 
     private final float[] squareSums = new float[STAGE_AXIS_COUNT];
 
+    private final int[] sampleOffsets = new int[VARIANCE_SAMPLE_ROW_COUNT];
+
     /** The coordinates of each row on the axes of stage 0. */
     private float[] points = {};
 
@@ -59,19 +61,12 @@ final class RowSorter {
     }
 
     private int findWidestAxis(int start, int end) {
-        Arrays.fill(sums, 0);
-        Arrays.fill(squareSums, 0);
         int sampleRowCount = Math.min(end - start, VARIANCE_SAMPLE_ROW_COUNT);
         int stride = (end - start) / sampleRowCount;
-        int origin = (int) keys[start] * STAGE_AXIS_COUNT;
-        for (int index = 1; index < sampleRowCount; index++) {
-            int offset = (int) keys[start + index * stride] * STAGE_AXIS_COUNT;
-            for (int axis = 0; axis < STAGE_AXIS_COUNT; axis++) {
-                float difference = points[offset + axis] - points[origin + axis];
-                sums[axis] += difference;
-                squareSums[axis] += difference * difference;
-            }
+        for (int index = 0; index < sampleRowCount; index++) {
+            sampleOffsets[index] = (int) keys[start + index * stride] * STAGE_AXIS_COUNT;
         }
+        EncoderKernels.SELECTED.sumDifferences(points, sampleOffsets, sampleRowCount, sums, squareSums);
         int widestAxis = 0;
         float maxSpread = 0;
         for (int axis = 0; axis < STAGE_AXIS_COUNT; axis++) {

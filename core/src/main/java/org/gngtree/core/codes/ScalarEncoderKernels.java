@@ -8,24 +8,57 @@ import java.util.Arrays;
 /** The encoder kernels without the Vector API. */
 final class ScalarEncoderKernels implements EncoderKernels {
     @Override
-    public void normalizeRow(
-            Normalization normalization, float[] values, int offset, float[] target, int targetOffset) {
-        normalization.normalizeRow(values, offset, target, targetOffset);
+    public void normalizeAxes(
+            Normalization normalization,
+            float[] values,
+            int offset,
+            int firstAxis,
+            int axisCount,
+            float[] target,
+            int targetOffset) {
+        normalization.normalizeAxes(values, offset, firstAxis, axisCount, target, targetOffset);
     }
 
     @Override
-    public void multiplyRows(
-            Matrix matrix, float[] values, int[] rowOffsets, float[] products, int offset, int stride) {
-        for (int row = 0; row < MULTIPLIED_ROW_COUNT; row++) {
-            int start = offset + row * stride;
-            Arrays.fill(products, start, start + matrix.outputCount(), 0);
-            for (int axis = 0; axis < matrix.axisCount(); axis++) {
-                int weightOffset = (matrix.firstAxis() + axis) * GROUP_AXIS_COUNT;
-                float value = values[rowOffsets[row] + axis];
-                for (int output = 0; output < matrix.outputCount(); output++) {
-                    products[start + output] =
-                            Math.fma(matrix.weights()[weightOffset + output], value, products[start + output]);
+    public void multiplyTile(float[] weights, int firstAxis, int axisCount, float[] tile, float[] products) {
+        Arrays.fill(products, 0);
+        for (int offset = 0; offset < TILE_SIZE; offset += GROUP_AXIS_COUNT) {
+            for (int axis = 0; axis < axisCount; axis++) {
+                int weightOffset = (firstAxis + axis) * GROUP_AXIS_COUNT;
+                float value = tile[offset + axis];
+                for (int output = 0; output < axisCount; output++) {
+                    products[offset + output] =
+                            Math.fma(weights[weightOffset + output], value, products[offset + output]);
                 }
+            }
+        }
+    }
+
+    @Override
+    public void projectRows(CodeBasis basis, float[] values, int[] rowOffsets, float[] points, int offset) {
+        Arrays.fill(points, offset, offset + PROJECTED_ROW_COUNT * CodeSegment.STAGE_AXIS_COUNT, 0);
+        for (int row = 0; row < PROJECTED_ROW_COUNT; row++) {
+            for (int axis = 0; axis < basis.getGroupEnd(0); axis++) {
+                for (int output = 0; output < CodeSegment.STAGE_AXIS_COUNT; output++) {
+                    int index = offset + row * CodeSegment.STAGE_AXIS_COUNT + output;
+                    points[index] = Math.fma(
+                            basis.weights[axis * GROUP_AXIS_COUNT + output],
+                            values[rowOffsets[row] + axis],
+                            points[index]);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void sumDifferences(float[] points, int[] offsets, int count, float[] sums, float[] squareSums) {
+        Arrays.fill(sums, 0);
+        Arrays.fill(squareSums, 0);
+        for (int index = 1; index < count; index++) {
+            for (int axis = 0; axis < CodeSegment.STAGE_AXIS_COUNT; axis++) {
+                float difference = points[offsets[index] + axis] - points[offsets[0] + axis];
+                sums[axis] += difference;
+                squareSums[axis] += difference * difference;
             }
         }
     }

@@ -25,16 +25,15 @@ public final class SegmentEncoder {
     private final CodeSegment segment;
     private final int dimension;
     private final boolean isExactInFloat32;
-    /** The rows of the current block. */
-    private final float[] normalizedRows;
+    /** For each group of axes, the rows of the current block. */
+    private final float[][] normalizedTiles;
     /** For each group of axes, the rotated rows of the block, and after quantization the offsets of their decoded points. */
     private final float[][] tiles;
 
     private final EncoderKernels.Cells cells = new EncoderKernels.Cells();
     private final float[] squaredErrors = new float[BLOCK_ROW_COUNT];
-    private final byte[] unpackedCodes = new byte[BLOCK_ROW_COUNT];
     private final float[] axisErrors = new float[BLOCK_ROW_COUNT];
-    private final int[] rowOffsets = new int[EncoderKernels.MULTIPLIED_ROW_COUNT];
+    private final int[] rowOffsets = new int[EncoderKernels.PROJECTED_ROW_COUNT];
     private final RowSorter sorter = new RowSorter();
     /** A tile of the offsets of decoded points from their rows, along the input axes. Empty unless the segment gets axis errors. */
     private float[] inputOffsets = {};
@@ -45,8 +44,8 @@ public final class SegmentEncoder {
         this.segment = segment;
         dimension = segment.basis.dimension;
         isExactInFloat32 = segment.normalization.isExactInFloat32();
-        normalizedRows = new float[dimension * BLOCK_ROW_COUNT];
         tiles = new float[Math.ceilDiv(dimension, GROUP_AXIS_COUNT)][EncoderKernels.TILE_SIZE];
+        normalizedTiles = new float[tiles.length][EncoderKernels.TILE_SIZE];
     }
 
     /** Starts the segment of 1 to {@link CodeSegment#MAX_ROW_COUNT} {@code rowIndexes}. It reads only a sample of these rows. */
@@ -116,8 +115,6 @@ public final class SegmentEncoder {
     /** Returns the {@code rowIndexes} of {@code rows} in the order in which the next {@link #addRows} should receive them. */
     public int[] sortRows(RowBlock rows, int[] rowIndexes) {
         float[] points = sorter.allocatePoints(rowIndexes.length);
-        var projection =
-                new EncoderKernels.Matrix(segment.basis.weights, 0, segment.basis.getGroupEnd(0), STAGE_AXIS_COUNT);
         for (int start = 0; start < rowIndexes.length; start += rowOffsets.length) {
             if (start % Kernels.PREFETCH_ROW_COUNT == 0) {
                 Kernels.prefetchRows(
@@ -131,8 +128,7 @@ public final class SegmentEncoder {
                 rowOffsets[index] = rowIndexes[Math.min(rowIndexes.length - 1, start + index)] * dimension;
             }
             // The rows are not normalized, since an overflow only worsens their order.
-            KERNELS.multiplyRows(
-                    projection, rows.getValues(), rowOffsets, points, start * STAGE_AXIS_COUNT, STAGE_AXIS_COUNT);
+            KERNELS.projectRows(segment.basis, rows.getValues(), rowOffsets, points, start * STAGE_AXIS_COUNT);
         }
         int[] order = sorter.sortRows(rowIndexes.length, addedRowCount);
         for (int position = 0; position < order.length; position++) {
@@ -201,11 +197,11 @@ public final class SegmentEncoder {
         KERNELS.addSquares(tile, squaredErrors);
         if (inputOffsets.length > 0) {
             // In a partial group, the unused axes keep offsets of the previous group, which raise no maximum.
-            multiplyBlock(segment.basis.inverseWeights, firstAxis, tile, 0, GROUP_AXIS_COUNT, inputOffsets);
+            KERNELS.multiplyTile(segment.basis.inverseWeights, firstAxis, axisCount, tile, inputOffsets);
             KERNELS.raiseMagnitudes(inputOffsets, axisErrors);
         }
-        for (int axis = firstAxis; axis < firstAxis + axisCount; axis++) {
-            storeColumn(block, axis);
+        for (int axis = firstAxis; axis < firstAxis + Math.min(axisCount, EncoderKernels.PACKED_AXIS); axis++) {
+            storeColumn(block, axis, axisCount);
         }
     }
 
@@ -229,45 +225,38 @@ public final class SegmentEncoder {
     }
 
     private void loadRow(RowBlock rows, int row, int rowInBlock) {
-        if (isExactInFloat32) {
-            KERNELS.normalizeRow(
-                    segment.normalization, rows.getValues(), row * dimension, normalizedRows, rowInBlock * dimension);
-        } else {
-            segment.normalization.normalizeRow(
-                    rows.getValues(), row * dimension, normalizedRows, rowInBlock * dimension);
+        for (int group = 0; group < tiles.length; group++) {
+            int firstAxis = group * GROUP_AXIS_COUNT;
+            int axisCount = segment.basis.getGroupEnd(firstAxis) - firstAxis;
+            int targetOffset = rowInBlock * GROUP_AXIS_COUNT;
+            if (isExactInFloat32) {
+                KERNELS.normalizeAxes(
+                        segment.normalization,
+                        rows.getValues(),
+                        row * dimension,
+                        firstAxis,
+                        axisCount,
+                        normalizedTiles[group],
+                        targetOffset);
+            } else {
+                segment.normalization.normalizeAxes(
+                        rows.getValues(), row * dimension, firstAxis, axisCount, normalizedTiles[group], targetOffset);
+            }
         }
     }
 
     /** Fills and returns the tile of the group at {@code firstAxis}. */
     private float[] rotateGroup(int firstAxis) {
-        float[] tile = tiles[firstAxis / GROUP_AXIS_COUNT];
-        multiplyBlock(segment.basis.weights, firstAxis, normalizedRows, firstAxis, dimension, tile);
-        return tile;
-    }
-
-    /** Multiplies the 64 rows at {@code values[offset + row * stride]} by the group of {@code weights} at {@code firstAxis}. */
-    private void multiplyBlock(float[] weights, int firstAxis, float[] values, int offset, int stride, float[] tile) {
+        int group = firstAxis / GROUP_AXIS_COUNT;
         int axisCount = segment.basis.getGroupEnd(firstAxis) - firstAxis;
-        var matrix = new EncoderKernels.Matrix(
-                weights, firstAxis, axisCount, Math.ceilDiv(axisCount, STAGE_AXIS_COUNT) * STAGE_AXIS_COUNT);
-        for (int firstRow = 0; firstRow < BLOCK_ROW_COUNT; firstRow += rowOffsets.length) {
-            for (int index = 0; index < rowOffsets.length; index++) {
-                rowOffsets[index] = offset + (firstRow + index) * stride;
-            }
-            KERNELS.multiplyRows(matrix, values, rowOffsets, tile, firstRow * GROUP_AXIS_COUNT, GROUP_AXIS_COUNT);
-        }
+        KERNELS.multiplyTile(segment.basis.weights, firstAxis, axisCount, normalizedTiles[group], tiles[group]);
+        return tiles[group];
     }
 
-    private void storeColumn(int block, int axis) {
-        byte[][] stages = segment.getHeapColumns();
+    private void storeColumn(int block, int axis, int groupAxisCount) {
         int stage = axis / STAGE_AXIS_COUNT;
         int offset = block * segment.getBlockSize(stage) + axis % STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
-        if (CodeSegment.isPacked(stage)) {
-            cells.copyColumn(axis % GROUP_AXIS_COUNT, unpackedCodes, 0);
-            CodePacking.packColumn(unpackedCodes, stages, stage, offset);
-        } else {
-            cells.copyColumn(axis % GROUP_AXIS_COUNT, stages[stage], offset);
-        }
+        cells.copyColumn(axis % GROUP_AXIS_COUNT, groupAxisCount, segment.getHeapColumns()[stage], offset);
         if (stage == 0) {
             segment.setCellRange(block, axis, cells.minCells()[axis], cells.maxCells()[axis]);
         }

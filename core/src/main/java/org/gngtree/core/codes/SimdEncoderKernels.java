@@ -19,60 +19,61 @@ final class SimdEncoderKernels implements EncoderKernels {
     private static final int ROUNDING_BIAS_BITS = Float.floatToRawIntBits(ROUNDING_BIAS);
 
     @Override
-    public void normalizeRow(
-            Normalization normalization, float[] values, int offset, float[] target, int targetOffset) {
-        float[] centre = normalization.centre();
-        if (centre.length < LANE_COUNT) {
-            normalization.normalizeRow(values, offset, target, targetOffset);
+    public void normalizeAxes(
+            Normalization normalization,
+            float[] values,
+            int offset,
+            int firstAxis,
+            int axisCount,
+            float[] target,
+            int targetOffset) {
+        if (axisCount < LANE_COUNT) {
+            normalization.normalizeAxes(values, offset, firstAxis, axisCount, target, targetOffset);
             return;
         }
+        float[] centre = normalization.centre();
         float scale = (float) normalization.scale();
-        for (int start = 0; start < centre.length; start += LANE_COUNT) {
+        for (int start = 0; start < axisCount; start += LANE_COUNT) {
             // The last vector may overlap the previous one.
-            int axis = Math.min(start, centre.length - LANE_COUNT);
+            int index = Math.min(start, axisCount - LANE_COUNT);
             // The signed minimum clamps positive values and the unsigned one negative values, in one instruction each.
-            FloatVector.fromArray(FLOATS, values, offset + axis)
-                    .sub(FloatVector.fromArray(FLOATS, centre, axis))
+            FloatVector.fromArray(FLOATS, values, offset + firstAxis + index)
+                    .sub(FloatVector.fromArray(FLOATS, centre, firstAxis + index))
                     .mul(scale)
                     .reinterpretAsInts()
                     .min(Float.floatToRawIntBits(Normalization.MAX_COORDINATE))
                     .lanewise(UMIN, Float.floatToRawIntBits(-Normalization.MAX_COORDINATE))
                     .reinterpretAsFloats()
-                    .intoArray(target, targetOffset + axis);
+                    .intoArray(target, targetOffset + index);
         }
     }
 
+    /** The weights of two vectors of outputs stay in the L1 cache for all rows. */
     @Override
-    public void multiplyRows(
-            Matrix matrix, float[] values, int[] rowOffsets, float[] products, int offset, int stride) {
-        int output = 0;
-        for (; output + LANE_COUNT < matrix.outputCount(); output += 2 * LANE_COUNT) {
-            for (int row = 0; row < MULTIPLIED_ROW_COUNT; row += 4) {
-                multiplyTwoVectors(
-                        matrix, output, values, rowOffsets, row, products, offset + row * stride + output, stride);
+    public void multiplyTile(float[] weights, int firstAxis, int axisCount, float[] tile, float[] products) {
+        for (int output = 0; output < axisCount; output += 2 * LANE_COUNT) {
+            for (int offset = 0; offset < TILE_SIZE; offset += 4 * GROUP_AXIS_COUNT) {
+                multiplyFourRows(
+                        weights,
+                        firstAxis * GROUP_AXIS_COUNT + output,
+                        axisCount,
+                        tile,
+                        offset,
+                        products,
+                        offset + output);
             }
         }
-        if (output < matrix.outputCount()) {
-            multiplyOneVector(matrix, output, values, rowOffsets, products, offset + output, stride);
-        }
     }
 
-    /** Computes two vectors of outputs for four rows. Eight sums hide the latency of the fused multiply-add, and C2 spills more. */
-    private static void multiplyTwoVectors(
-            Matrix matrix,
-            int firstOutput,
-            float[] values,
-            int[] rowOffsets,
-            int firstRow,
-            float[] products,
+    /** Computes two vectors of outputs. Eight sums hide the latency of the fused multiply-add, and the JIT compiler spills more. */
+    private static void multiplyFourRows(
+            float[] weights,
+            int weightOffset,
+            int axisCount,
+            float[] tile,
             int offset,
-            int stride) {
-        float[] weights = matrix.weights();
-        int weightOffset = matrix.firstAxis() * GROUP_AXIS_COUNT + firstOutput;
-        int row0 = rowOffsets[firstRow];
-        int row1 = rowOffsets[firstRow + 1];
-        int row2 = rowOffsets[firstRow + 2];
-        int row3 = rowOffsets[firstRow + 3];
+            float[] products,
+            int productOffset) {
         FloatVector low0 = FloatVector.zero(FLOATS);
         FloatVector low1 = low0;
         FloatVector low2 = low0;
@@ -81,71 +82,82 @@ final class SimdEncoderKernels implements EncoderKernels {
         FloatVector high1 = low0;
         FloatVector high2 = low0;
         FloatVector high3 = low0;
-        for (int axis = 0; axis < matrix.axisCount(); axis++) {
+        for (int axis = 0; axis < axisCount; axis++) {
             FloatVector low = FloatVector.fromArray(FLOATS, weights, axis * GROUP_AXIS_COUNT + weightOffset);
             FloatVector high =
                     FloatVector.fromArray(FLOATS, weights, axis * GROUP_AXIS_COUNT + weightOffset + LANE_COUNT);
-            FloatVector value = FloatVector.broadcast(FLOATS, values[row0 + axis]);
+            FloatVector value = FloatVector.broadcast(FLOATS, tile[offset + axis]);
             low0 = low.fma(value, low0);
             high0 = high.fma(value, high0);
-            value = FloatVector.broadcast(FLOATS, values[row1 + axis]);
+            value = FloatVector.broadcast(FLOATS, tile[offset + axis + GROUP_AXIS_COUNT]);
             low1 = low.fma(value, low1);
             high1 = high.fma(value, high1);
-            value = FloatVector.broadcast(FLOATS, values[row2 + axis]);
+            value = FloatVector.broadcast(FLOATS, tile[offset + axis + 2 * GROUP_AXIS_COUNT]);
             low2 = low.fma(value, low2);
             high2 = high.fma(value, high2);
-            value = FloatVector.broadcast(FLOATS, values[row3 + axis]);
+            value = FloatVector.broadcast(FLOATS, tile[offset + axis + 3 * GROUP_AXIS_COUNT]);
             low3 = low.fma(value, low3);
             high3 = high.fma(value, high3);
         }
-        low0.intoArray(products, offset);
-        high0.intoArray(products, offset + LANE_COUNT);
-        low1.intoArray(products, offset + stride);
-        high1.intoArray(products, offset + stride + LANE_COUNT);
-        low2.intoArray(products, offset + 2 * stride);
-        high2.intoArray(products, offset + 2 * stride + LANE_COUNT);
-        low3.intoArray(products, offset + 3 * stride);
-        high3.intoArray(products, offset + 3 * stride + LANE_COUNT);
+        low0.intoArray(products, productOffset);
+        high0.intoArray(products, productOffset + LANE_COUNT);
+        low1.intoArray(products, productOffset + GROUP_AXIS_COUNT);
+        high1.intoArray(products, productOffset + GROUP_AXIS_COUNT + LANE_COUNT);
+        low2.intoArray(products, productOffset + 2 * GROUP_AXIS_COUNT);
+        high2.intoArray(products, productOffset + 2 * GROUP_AXIS_COUNT + LANE_COUNT);
+        low3.intoArray(products, productOffset + 3 * GROUP_AXIS_COUNT);
+        high3.intoArray(products, productOffset + 3 * GROUP_AXIS_COUNT + LANE_COUNT);
     }
 
-    /** Computes one vector of outputs for eight rows. */
-    private static void multiplyOneVector(
-            Matrix matrix,
-            int firstOutput,
-            float[] values,
-            int[] rowOffsets,
-            float[] products,
-            int offset,
-            int stride) {
-        int weightOffset = matrix.firstAxis() * GROUP_AXIS_COUNT + firstOutput;
-        FloatVector sum0 = FloatVector.zero(FLOATS);
-        FloatVector sum1 = sum0;
-        FloatVector sum2 = sum0;
-        FloatVector sum3 = sum0;
-        FloatVector sum4 = sum0;
-        FloatVector sum5 = sum0;
-        FloatVector sum6 = sum0;
-        FloatVector sum7 = sum0;
-        for (int axis = 0; axis < matrix.axisCount(); axis++) {
-            FloatVector weights =
-                    FloatVector.fromArray(FLOATS, matrix.weights(), axis * GROUP_AXIS_COUNT + weightOffset);
-            sum0 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[0] + axis]), sum0);
-            sum1 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[1] + axis]), sum1);
-            sum2 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[2] + axis]), sum2);
-            sum3 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[3] + axis]), sum3);
-            sum4 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[4] + axis]), sum4);
-            sum5 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[5] + axis]), sum5);
-            sum6 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[6] + axis]), sum6);
-            sum7 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[7] + axis]), sum7);
+    @Override
+    public void projectRows(CodeBasis basis, float[] values, int[] rowOffsets, float[] points, int offset) {
+        int axisCount = basis.getGroupEnd(0);
+        for (int output = 0; output < CodeSegment.STAGE_AXIS_COUNT; output += LANE_COUNT) {
+            FloatVector sum0 = FloatVector.zero(FLOATS);
+            FloatVector sum1 = sum0;
+            FloatVector sum2 = sum0;
+            FloatVector sum3 = sum0;
+            FloatVector sum4 = sum0;
+            FloatVector sum5 = sum0;
+            FloatVector sum6 = sum0;
+            FloatVector sum7 = sum0;
+            for (int axis = 0; axis < axisCount; axis++) {
+                FloatVector weights = FloatVector.fromArray(FLOATS, basis.weights, axis * GROUP_AXIS_COUNT + output);
+                sum0 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[0] + axis]), sum0);
+                sum1 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[1] + axis]), sum1);
+                sum2 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[2] + axis]), sum2);
+                sum3 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[3] + axis]), sum3);
+                sum4 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[4] + axis]), sum4);
+                sum5 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[5] + axis]), sum5);
+                sum6 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[6] + axis]), sum6);
+                sum7 = weights.fma(FloatVector.broadcast(FLOATS, values[rowOffsets[7] + axis]), sum7);
+            }
+            sum0.intoArray(points, offset + output);
+            sum1.intoArray(points, offset + output + CodeSegment.STAGE_AXIS_COUNT);
+            sum2.intoArray(points, offset + output + 2 * CodeSegment.STAGE_AXIS_COUNT);
+            sum3.intoArray(points, offset + output + 3 * CodeSegment.STAGE_AXIS_COUNT);
+            sum4.intoArray(points, offset + output + 4 * CodeSegment.STAGE_AXIS_COUNT);
+            sum5.intoArray(points, offset + output + 5 * CodeSegment.STAGE_AXIS_COUNT);
+            sum6.intoArray(points, offset + output + 6 * CodeSegment.STAGE_AXIS_COUNT);
+            sum7.intoArray(points, offset + output + 7 * CodeSegment.STAGE_AXIS_COUNT);
         }
-        sum0.intoArray(products, offset);
-        sum1.intoArray(products, offset + stride);
-        sum2.intoArray(products, offset + 2 * stride);
-        sum3.intoArray(products, offset + 3 * stride);
-        sum4.intoArray(products, offset + 4 * stride);
-        sum5.intoArray(products, offset + 5 * stride);
-        sum6.intoArray(products, offset + 6 * stride);
-        sum7.intoArray(products, offset + 7 * stride);
+    }
+
+    @Override
+    public void sumDifferences(float[] points, int[] offsets, int count, float[] sums, float[] squareSums) {
+        for (int axis = 0; axis < CodeSegment.STAGE_AXIS_COUNT; axis += LANE_COUNT) {
+            FloatVector origin = FloatVector.fromArray(FLOATS, points, offsets[0] + axis);
+            FloatVector sum = FloatVector.zero(FLOATS);
+            FloatVector squareSum = sum;
+            for (int index = 1; index < count; index++) {
+                FloatVector difference = FloatVector.fromArray(FLOATS, points, offsets[index] + axis)
+                        .sub(origin);
+                sum = sum.add(difference);
+                squareSum = squareSum.add(difference.mul(difference));
+            }
+            sum.intoArray(sums, axis);
+            squareSum.intoArray(squareSums, axis);
+        }
     }
 
     @Override

@@ -38,7 +38,7 @@ class EncoderKernelsTest {
         for (InputKind kind : InputKind.values()) {
             float[] row = kind.generateValues(random, 1, dimension);
             float[] coordinates = new float[dimension];
-            simd.normalizeRow(normalization, row, 0, coordinates, 0);
+            simd.normalizeAxes(normalization, row, 0, 0, dimension, coordinates, 0);
             assertThat(coordinates).isEqualTo(normalization.normalizeVector(row));
         }
     }
@@ -48,14 +48,14 @@ class EncoderKernelsTest {
     void productsAreEqual(int axisCount) {
         float[] weights = drawValues(2 * EncoderKernels.TILE_SIZE);
         float[] values = drawValues(EncoderKernels.TILE_SIZE);
-        int[] rowOffsets = random.ints(EncoderKernels.MULTIPLIED_ROW_COUNT, 0, values.length - axisCount)
-                .toArray();
-        var matrix = new EncoderKernels.Matrix(weights, GROUP_AXIS_COUNT, axisCount, Math.ceilDiv(axisCount, 16) * 16);
+        for (int index = 0; index < weights.length; index++) {
+            weights[index] = index % GROUP_AXIS_COUNT < axisCount ? weights[index] : 0;
+        }
         float[] expected = new float[EncoderKernels.TILE_SIZE];
         float[] products = expected.clone();
 
-        scalar.multiplyRows(matrix, values, rowOffsets, expected, 3, 70);
-        simd.multiplyRows(matrix, values, rowOffsets, products, 3, 70);
+        scalar.multiplyTile(weights, GROUP_AXIS_COUNT, axisCount, values, expected);
+        simd.multiplyTile(weights, GROUP_AXIS_COUNT, axisCount, values, products);
 
         assertThat(products).isEqualTo(expected);
     }

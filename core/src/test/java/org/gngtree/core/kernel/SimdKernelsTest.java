@@ -68,14 +68,18 @@ class SimdKernelsTest {
         float[] centre = Arrays.copyOf(values, dimension);
         int[] sums = new int[dimension];
         long[] hashes = new long[ROW_COUNT];
+        int[] normal = new SplittableRandom(1).ints(dimension, -7, 8).toArray();
+        int[] projections = new int[ROW_COUNT];
         for (int row = 0; row < ROW_COUNT; row++) {
             kernels.addResiduals(values, row * dimension, centre, Math.scalb(1f, 6 * row - 110), sums);
+            projections[row] =
+                    kernels.projectResidual(values, row * dimension, centre, Math.scalb(1f, 6 * row - 110), normal);
             hashes[row] = kernels.hashRow(values, row * dimension, dimension);
         }
         float[] lower = centre.clone();
         float[] upper = centre.clone();
         kernels.extendBounds(values, 1, ROW_COUNT - 1, lower, upper);
-        return new Object[] {sums, hashes, values, lower, upper};
+        return new Object[] {sums, projections, hashes, values, lower, upper};
     }
 
     @ParameterizedTest
