@@ -84,6 +84,20 @@ class ShortCommitTest {
         });
     }
 
+    @Test
+    void standbyIndexesAreLoadedOnlyAfterTheActivation() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(RowFileScenario.ROW_COUNT);
+            cluster.getNetwork().delayCalls(_ -> true, "version.activate", Duration.ofSeconds(5));
+            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+            long servingBytes = scenario.sumResidentBytes();
+
+            scripted.client.sleep(Duration.ofSeconds(5));
+
+            assertThat(scenario.sumResidentBytes()).isEqualTo(3 * servingBytes);
+        });
+    }
+
     private Blob getManifest() {
         Catalog catalog = cluster.getCommittedCatalog();
         return catalog.requireBlob(

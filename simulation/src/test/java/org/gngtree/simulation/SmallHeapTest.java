@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
@@ -245,6 +246,32 @@ class SmallHeapTest {
             requireSmallAnswers(scripted, 2);
             assertThat(peakBytesByPool.get("shard_cache")).isGreaterThan(8 * HEAP_BYTES * 2 / 5);
             assertThat(workCounters).allMatch(counters -> counters.getCount(WorkCounters.Event.INDEX_LOAD) == 0);
+        });
+    }
+
+    /** K752: with more, the occupancy of the heap stays above the collector's threshold for marking. */
+    @Test
+    void indexesLeaveRoomWhileABuildTaskRuns() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 21 * TENTH_HEAP_ROW_COUNT);
+            MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
+            MemoryBudget.Reservation task = budget.openReservation(MemoryPool.BUILD_TASKS);
+            task.forceResize(1);
+            AtomicLong finalBytes = new AtomicLong();
+            scripted.cluster.addListener(new ClusterListener() {
+                @Override
+                public void observeMessage(
+                        SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                    if (reply && method.equals("build.shard")) {
+                        finalBytes.set(getResidentBytes(budget));
+                    }
+                }
+            });
+
+            awaitCommit(scripted, submitBuild(scripted, 2));
+
+            assertThat(finalBytes.get()).isBetween(8 * HEAP_BYTES / 3, 8 * HEAP_BYTES * 2 / 5);
         });
     }
 

@@ -43,7 +43,6 @@ public final class RowPreloader {
      * reads a thousand pieces of them. Within each kind, published files go first.
      */
     public void preloadRows() {
-
         Stream<String> cacheNames = Stream.of(BlobKind.CELLS, BlobKind.ROWS)
                 .flatMap(kind -> store.listIntactNames(kind).stream())
                 .filter(name -> roles.isPreferred(BlobNames.getSiblingName(name, BlobKind.INDEX)));
@@ -58,7 +57,8 @@ public final class RowPreloader {
         for (String name : names) {
             long size = store.getSize(name);
             freeBytes -= size;
-            if (freeBytes >= 0 && loadedNames.add(name)) {
+            boolean isDeferred = BlobKind.ROWS.matchesName(name) && roles.isActivating(name);
+            if (freeBytes >= 0 && !isDeferred && loadedNames.add(name)) {
                 boolean isWrittenToCache = !store.getCachedNames().add(name);
                 if (!isWrittenToCache || BlobKind.CELLS.matchesName(name)) {
                     readFile(name, size);

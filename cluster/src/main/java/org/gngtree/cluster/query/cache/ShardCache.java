@@ -150,7 +150,8 @@ public final class ShardCache {
         enforceLimits();
         for (String name : sortByUrgency(ranksByName)) {
             // The next step of a build task would evict the indexes that were loaded between two of them.
-            boolean isDeferred = node.memory().getReservedBytes(MemoryPool.BUILD_TASKS) > 0 && !roles.isServing(name);
+            boolean isBuilding = node.memory().getReservedBytes(MemoryPool.BUILD_TASKS) > 0;
+            boolean isDeferred = (isBuilding || roles.isActivating(name)) && !roles.isServing(name);
             if (!isDeferred && !preloadShard(name)) {
                 return;
             }

@@ -42,6 +42,16 @@ public final class ShardRoles {
         return findLatestVersion(catalog, name).isPresent() || catalog.isOwnerActive(BlobNames.getOwnerId(name));
     }
 
+    /**
+     * Returns whether file {@code name} is published while its build still waits for the nodes to switch. Optional loads wait for the
+     * end of that, because they would saturate the disk and the core of a worker that the leader is waiting for.
+     */
+    boolean isActivating(String name) {
+        Catalog catalog = node.getCatalog();
+        return catalog.isOwnerActive(BlobNames.getOwnerId(name))
+                && findLatestVersion(catalog, name).isPresent();
+    }
+
     boolean isPublished(String name) {
         return node.getCatalog().blobs().containsKey(name);
     }
