@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A kNN query searches its nearest shard for a distance bound. While a filter leaves fewer than k hits, it searches ever more of the nearest shards.
- *   <li>The kNN queries of a large batch lower their bounds in the next nearest shards, if the version has many.
+ *   <li>The kNN queries of a large batch lower their bounds in the next nearest shards, if the version has many. During a build, a single one
+ *       searches the workers of those shards first: a further round trip saves a fifth of its calls. See journal/query-calls.md.
  *   <li>Every query searches the shards that its bound does not exclude.
  *   <li>A range query with too many hits for an interactive reply reserves memory, and fetches them on the bulk connections.
  * </ol>
@@ -137,6 +138,11 @@ final class DistributedSearch {
                     queries.stream()
                             .map(query -> query.createRefiningSeedQuery(router))
                             .toList(),
+                    plan);
+        } else if (queries.size() == 1 && requested.getFirst() instanceof Query.Knn && dispatcher.isBuildRunning()) {
+            runStep(
+                    "seed",
+                    List.of(queries.getFirst().createNearestWorkerQuery(router, MIN_REFINING_SHARD_COUNT)),
                     plan);
         }
         runStep(

@@ -74,6 +74,19 @@ final class QueryProgress {
         return new ShardQuery(query, bound, router.selectNearestShards(query, searchedShards, rowCount, bound));
     }
 
+    /**
+     * Returns {@link #createRefiningSeedQuery} with all other remaining shards of its workers, which then need no second call. It has no
+     * shards unless at least {@code minShardCount} remain.
+     */
+    ShardQuery createNearestWorkerQuery(ShardRouter router, int minShardCount) {
+        ShardQuery remaining = createRemainingShardQuery(router);
+        return remaining.withShards(
+                remaining.shards().cardinality() < minShardCount
+                        ? new BitSet()
+                        : dispatcher.selectShardsOfSameWorkers(
+                                createRefiningSeedQuery(router).shards(), remaining.shards()));
+    }
+
     private double getBound() {
         return Math.min(initialBound, getHits().getBound(query));
     }

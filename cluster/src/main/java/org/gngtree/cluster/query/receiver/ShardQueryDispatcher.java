@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
@@ -189,6 +190,22 @@ final class ShardQueryDispatcher {
     /** Returns the worker that {@code shard} would be searched on. */
     String getPreferredWorker(int shard) {
         return getPreferredWorker(new Target(shard, 0));
+    }
+
+    /** Returns those of {@code candidates} that would be searched on the worker of one of {@code shards}. */
+    BitSet selectShardsOfSameWorkers(BitSet shards, BitSet candidates) {
+        IntFunction<String> workerLookup = createWorkerLookup();
+        Set<String> workers = shards.stream().mapToObj(workerLookup).collect(Collectors.toSet());
+        BitSet selected = new BitSet();
+        candidates.stream()
+                .filter(shard -> workers.contains(workerLookup.apply(shard)))
+                .forEach(selected::set);
+        return selected;
+    }
+
+    /** Returns whether a build competes with the searches for the workers' processors. */
+    boolean isBuildRunning() {
+        return catalog.findProgressingBuild().isPresent();
     }
 
     /** Returns the number of workers that {@code shards} would be searched on. */
