@@ -6,8 +6,8 @@ import java.time.Duration;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A search that reads its candidates from the chunks loads many workers, and their disks. */
 class SubstituteCostTest {
@@ -24,14 +24,29 @@ class SubstituteCostTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "K500: the searches of a lost worker's shards read chunks until the repair, and can overload the others")
     void queryReadsNoChunkTwoMinutesAfterTheLossOfAWorker() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             String holder = scenario.getIndexBlob(0).replicas().getFirst();
 
             assertThat(countChunkReadsAfter(cluster.getNode(holder).getMachine()::killProcess))
                     .isZero();
+        });
+    }
+
+    /** The returned worker and its substitutes then have the same row files. */
+    @Test
+    void rebuildReadsEachRowOnceAfterALostWorkerHasReturned() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode holder =
+                    cluster.getNode(scenario.getIndexBlob(0).replicas().getFirst());
+            assertThat(countChunkReadsAfter(holder.getMachine()::killProcess)).isZero();
+            assertThat(countChunkReadsAfter(() -> cluster.startNode(holder))).isZero();
+
+            long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
+
+            assertThat(scenario.scripted.builds.awaitBuild(buildId).rowFileRowCount())
+                    .isEqualTo(RowFileScenario.ROW_COUNT);
+            scenario.requireAnswers();
         });
     }
 

@@ -32,6 +32,9 @@ public final class RowFileRefiller {
     /** Outlasts a builder's own write and a temporary placement. It is also the pause after a failed attempt. */
     private static final Duration REFILL_DELAY = Duration.ofSeconds(30);
 
+    /** Outlasts the restart of the first replica's machine. */
+    private static final Duration SUBSTITUTE_REFILL_DELAY = Duration.ofSeconds(90);
+
     /** The fetched rows, the assembler's copy, and two copies of their encoded form. */
     private static final int BATCH_COPY_COUNT = 4;
 
@@ -68,7 +71,8 @@ public final class RowFileRefiller {
         for (String name : indexNames) {
             long missingNanoTime =
                     missingNanoTimes.computeIfAbsent(name, _ -> node.scheduler().getNanoTime());
-            if (node.tasks().hasElapsed(missingNanoTime, REFILL_DELAY) && lacksRowFile(name)) {
+            Duration delay = roles.isFirstReplica(name) ? REFILL_DELAY : SUBSTITUTE_REFILL_DELAY;
+            if (node.tasks().hasElapsed(missingNanoTime, delay) && lacksRowFile(name)) {
                 missingNanoTimes.remove(name);
                 Tasks.tryAction(
                         "Refilling the rows of " + name,

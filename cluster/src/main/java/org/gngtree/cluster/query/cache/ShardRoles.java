@@ -95,15 +95,28 @@ public final class ShardRoles {
                 .indexOf(node.getName());
     }
 
-    /** Returns whether shard {@code name} belongs to a latest version whose plan gives this replica a row file. */
+    /**
+     * Returns whether shard {@code name} belongs to a latest version whose plan gives this replica a row file. A substitute for down replicas
+     * needs one too, but not during a build, which it would slow down, and which usually replaces the version.
+     */
     boolean needsRowFile(String name) {
         Catalog catalog = node.getCatalog();
         Blob blob = catalog.blobs().get(name);
+        boolean maySubstitute = catalog.findProgressingBuild().isEmpty();
         return blob != null
-                && blob.replicas().indexOf(node.getName()) == 0
+                && blob.replicas().stream()
+                        .dropWhile(
+                                worker -> maySubstitute && node.catalogClient().hasHeartbeatTimedOut(worker))
+                        .limit(1)
+                        .anyMatch(node.getName()::equals)
                 && findLatestVersion(catalog, name)
                         .filter(version -> usesRowFiles(catalog, version))
                         .isPresent();
+    }
+
+    boolean isFirstReplica(String name) {
+        Blob blob = node.getCatalog().blobs().get(name);
+        return blob != null && blob.replicas().indexOf(node.getName()) == 0;
     }
 
     static boolean usesRowFiles(Catalog catalog, Version version) {
