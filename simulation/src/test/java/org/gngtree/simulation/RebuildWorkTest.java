@@ -14,14 +14,12 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the work of rebuilds whose tasks take as long as those of millions of rows. */
 class RebuildWorkTest {
     private static final List<String> SLOW_WORKERS = List.of("worker-0", "worker-1");
 
     @Test
-    @ExpectedToFail("K750: only its holder can read a row file, so a slow worker keeps its share of a rebuild's passes")
     void workersWithAThirdOfTheSpeedGetAtMostHalfTheirPassTasks() {
         Map<String, Integer> usualCounts = countPassTasks(1);
         Map<String, Integer> slowCounts = countPassTasks(3);
@@ -60,30 +58,29 @@ class RebuildWorkTest {
 
     /** Returns the pass tasks of one rebuild by worker, if the work of {@link #SLOW_WORKERS} takes {@code slowdown} times as long. */
     private static Map<String, Integer> countPassTasks(int slowdown) {
-        RowFileScenario scenario = new RowFileScenario(2, 8);
+        RowFileScenario scenario = new RowFileScenario(128, 8);
         SimulatedCluster cluster = scenario.scripted.cluster;
         Map<String, Integer> taskCounts = new TreeMap<>();
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             cluster.getNodes()
                     .forEach(node -> node.getMachine()
                             .setBackgroundSlowdown(200 * (SLOW_WORKERS.contains(node.getName()) ? slowdown : 1)));
-            cluster.addListener(new ClusterListener() {
-                @Override
-                public void observeMessage(
-                        SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                    if (reply && method.startsWith("build.run.")) {
-                        taskCounts.merge(source.getName(), 1, Integer::sum);
-                    }
-                }
-            });
-            runRebuild(scenario);
+            long buildId = runRebuild(scenario);
+            scenario.scripted
+                    .client
+                    .callWithRetries("profile", api -> api.getBuildProfile(buildId))
+                    .nodes()
+                    .forEach(node -> node.spans().stream()
+                            .filter(span -> span.name().equals("SortBySubtree"))
+                            .forEach(_ -> taskCounts.merge(node.name(), 1, Integer::sum)));
         });
         return taskCounts;
     }
 
-    private static void runRebuild(RowFileScenario scenario) {
+    private static long runRebuild(RowFileScenario scenario) {
         scenario.scripted.importer.uploadDistinctRows(30);
         long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
         assertThat(scenario.scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        return buildId;
     }
 }

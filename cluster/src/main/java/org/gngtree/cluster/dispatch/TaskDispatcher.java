@@ -59,12 +59,6 @@ public final class TaskDispatcher<R> {
 
     private static final int MIN_DUPLICATED_TASK_LIMIT = 4;
 
-    /** A backlog below this fraction of the elapsed time is within the error of the prediction. */
-    private static final double MIN_BACKLOG = 0.5;
-
-    /** Beyond the first, at most one in this many workers counts as backlogged. More have a common cause. */
-    private static final int WORKERS_PER_BACKLOGGED_HOLDER = 20;
-
     private final Scheduler scheduler;
     private final Supplier<SequencedMap<String, Integer>> slotCountSupplier;
     private final Predicate<String> isLowOnSpace;
@@ -161,14 +155,7 @@ public final class TaskDispatcher<R> {
 
     /** Returns the {@link #protectSources sources} that are predicted to delay the end by over {@code minDelay}. Call it from {@code checkActive}. */
     public List<String> listBackloggedHolders(Duration minDelay) {
-        double minBacklog =
-                Math.max(MIN_BACKLOG, (double) minDelay.toNanos() / (scheduler.getNanoTime() - runNanoTime));
-        return queues.getWorkers().stream()
-                .filter(worker -> worker.load.isSource && worker.load.backlog > minBacklog)
-                .sorted(Comparator.comparingDouble(worker -> -worker.load.backlog))
-                .limit(Math.max(1, queues.getWorkers().size() / WORKERS_PER_BACKLOGGED_HOLDER))
-                .map(worker -> worker.name)
-                .toList();
+        return queues.listBackloggedHolders(minDelay);
     }
 
     /** Returns the workers whose preferred tasks would end far later than those of most, from the latest down. Call it from {@code checkActive}. */
@@ -396,9 +383,6 @@ public final class TaskDispatcher<R> {
 
     private void handleSuccess(WorkerState worker, Task task, R result, long elapsedNanos) {
         if (runningTasks.remove(task)) {
-            if (task.holder != null) {
-                task.holder.load.finishTask(task, task.isExportedTo(worker));
-            }
             durations.addNanos((long) (elapsedNanos / getRelativeSize(task)));
             unfinishedCount--;
             String firstWorker = task.triedWorkers.getFirst();

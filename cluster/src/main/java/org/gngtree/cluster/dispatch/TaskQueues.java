@@ -23,25 +23,7 @@ import org.jspecify.annotations.Nullable;
  * else one that it steals. It takes a task from the holder of the input only if that is predicted to end the work sooner. Not thread-safe.
  */
 final class TaskQueues {
-    /** A holder can be backlogged above this multiple of the median predicted end. */
-    private static final double LATE_END_RATIO = 1.4;
-
-    /** No end is predicted before the median holder has finished this many mean tasks. */
-    private static final int MIN_FINISHED_TASK_COUNT = 5;
-
     private static final int PRIOR_TASK_COUNT = 2;
-
-    /** Exports shorten the rest of a late holder to about this fraction. */
-    private static final double RELIEVED_FRACTION = 0.6;
-
-    /** A backlog counts once the median holder is half done. Before, a stall of seconds looks like a slow worker. */
-    private static final double MAX_BACKLOG_MEDIAN_END = 2;
-
-    /**
-     * Divided by the square root of the mean tasks that the median holder has finished, the backlog that chance can cause: one stall delays all
-     * running tasks of a holder. See journal/K863-backlog-by-chance.md.
-     */
-    private static final double BACKLOG_ERROR_FACTOR = 3.5;
 
     /** A laggard would end after this multiple of the median end, and over {@link #MIN_LAGGARD_DELAY} after it. */
     private static final double LAGGARD_END_RATIO = 1.3;
@@ -99,7 +81,6 @@ final class TaskQueues {
         if (!sources.isEmpty()) {
             medianRemainingNanos =
                     computeMedian(sources, worker -> worker.progress.predictNanos(worker.load.queuedWeight, 0));
-            predictBacklogs(sources);
         }
         workers.values()
                 .forEach(worker ->
@@ -138,20 +119,18 @@ final class TaskQueues {
         return elapsedNanos / Math.max(meanTaskWeight, holder.progress.getStartedWork());
     }
 
-    private void predictBacklogs(List<WorkerState> sources) {
-        double finishedTaskCount = computeMedian(sources, worker -> worker.load.getFinishedWork()) / meanTaskWeight;
-        if (finishedTaskCount < MIN_FINISHED_TASK_COUNT) {
-            return;
-        }
-        double backlogError = BACKLOG_ERROR_FACTOR / Math.sqrt(finishedTaskCount);
-        ToDoubleFunction<WorkerState> predictor = worker -> worker.load.predictEnd(PRIOR_TASK_COUNT * meanTaskWeight);
-        double medianEnd = computeMedian(sources, predictor);
-        for (WorkerState worker : workers.values()) {
-            double end = predictor.applyAsDouble(worker);
-            boolean isLate = worker.load.isSource && end > LATE_END_RATIO * medianEnd;
-            double backlog = RELIEVED_FRACTION * (end - 1) - (medianEnd - 1);
-            worker.load.backlog = isLate && medianEnd <= MAX_BACKLOG_MEDIAN_END && backlog > backlogError ? backlog : 0;
-        }
+    /**
+     * Once the median holder has finished, returns those with queued tasks that need over {@code minDelay} more despite exports. Chance can
+     * make a holder take up to twice the time, so they must also need longer than they have had. See journal/holder-replacement.md.
+     */
+    List<String> listBackloggedHolders(Duration minDelay) {
+        return lateHolders.stream()
+                .filter(holder -> medianRemainingNanos == 0
+                        && holder.progress.extrapolateNanos(
+                                        MoveCosts.EXPORT_COST * holder.load.queuedWeight, meanTaskWeight)
+                                > Math.max(minDelay.toNanos(), elapsedNanos))
+                .map(holder -> holder.name)
+                .toList();
     }
 
     private static double computeMedian(List<WorkerState> holders, ToDoubleFunction<WorkerState> property) {
@@ -178,7 +157,7 @@ final class TaskQueues {
             addVictims(task, worker.orElse(null));
             task.holder = task.spec.isCostlyToMove() ? workers.get(preferred) : null;
             if (task.holder != null) {
-                task.holder.load.addTask(task);
+                task.holder.load.countQueuedTask(task, 1);
             }
         }
         maxTotalWeight =

@@ -47,6 +47,11 @@ final class WorkerProgress {
         return work == 0 ? 0 : work * (busyNanos == 0 ? defaultNanosPerWork : busyNanos / finishedWork);
     }
 
+    /** Returns the time for half of the running work and {@code furtherWork}, as if at least {@code minFinishedWork} were finished. */
+    double extrapolateNanos(double furtherWork, double minFinishedWork) {
+        return (runningWork / 2 + furtherWork) * busyNanos / Math.max(finishedWork, minFinishedWork);
+    }
+
     WorkerShares.Sample toSample() {
         return new WorkerShares.Sample(finishedWork, busyNanos / 1e9);
     }

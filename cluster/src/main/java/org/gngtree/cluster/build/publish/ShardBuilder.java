@@ -3,6 +3,8 @@ package org.gngtree.cluster.build.publish;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.build.shuffle.Shuffle;
@@ -89,12 +91,20 @@ public final class ShardBuilder {
     }
 
     private ShardResult handleRequest(Workspace workspace, ShardRequest request) {
-        Memoizer<Integer, ShardResult> results = workspace
-                .getStageState(StoredShards.class, () -> new StoredShards(new Memoizer<>()))
-                .results();
+        StoredShards stored = workspace.getStageState(
+                StoredShards.class, () -> new StoredShards(new Memoizer<>(), new ConcurrentHashMap<>()));
+        Memoizer<Integer, ShardResult> results = stored.results;
         results.findValue(request.shardIndex())
                 .filter(previous -> !store.checkBlob(previous.blob(), Scheduler.WorkClass.DISK))
                 .ifPresent(previous -> results.removeKeys(index -> index == request.shardIndex()));
+        // A new leader restores only the lost replicas. If it asks again, that has failed.
+        Reply lastReply = stored.replies.remove(request.shardIndex());
+        if (lastReply != null
+                && !lastReply.leader.equals(request.job().sender())
+                && request.expectedBlob() == null
+                && results.findValue(request.shardIndex()).isPresent()) {
+            return stored.recordReply(request, lastReply.result);
+        }
         RowBlockPool pool = workspace.getStageState(
                 RowBlockPool.class,
                 () -> RowBlockPool.createForShards(workspace.getInput().dimension(), node.scheduler()));
@@ -106,7 +116,8 @@ public final class ShardBuilder {
                             rows -> pullRows(workspace, request, rows),
                             rows -> buildSubtrees(workspace, request, rows)));
             return request.expectedBlob() == null
-                    ? new ShardResult(storer.replicateIndex(result.blob()), result.summary())
+                    ? stored.recordReply(
+                            request, new ShardResult(storer.replicateIndex(result.blob()), result.summary()))
                     : result;
         }
     }
@@ -147,5 +158,14 @@ public final class ShardBuilder {
     }
 
     /** The shards that this worker has stored for one build, by index. */
-    private record StoredShards(Memoizer<Integer, ShardResult> results) implements Workspace.StageState {}
+    private record StoredShards(Memoizer<Integer, ShardResult> results, Map<Integer, Reply> replies)
+            implements Workspace.StageState {
+        ShardResult recordReply(ShardRequest request, ShardResult result) {
+            replies.put(request.shardIndex(), new Reply(request.job().sender(), result));
+            return result;
+        }
+    }
+
+    /** {@code result} has the replicas of which {@code leader} was told. */
+    private record Reply(String leader, ShardResult result) {}
 }

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build.source;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
@@ -43,8 +44,12 @@ final class LostRowSelector {
                 }
             }
         }
-        return IntStream.range(0, treeNodeIds.length)
-                .filter(row -> treeNodeIds[row] != UpperTree.NO_NODE_ID)
-                .toArray();
+        int lostCount = 0;
+        for (int row = 0; row < treeNodeIds.length; row++) {
+            if (treeNodeIds[row] != UpperTree.NO_NODE_ID) {
+                treeNodeIds[lostCount++] = row;
+            }
+        }
+        return Arrays.copyOf(treeNodeIds, lostCount);
     }
 }

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
+import org.gngtree.core.shuffle.MoveCosts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class ReplacementPolicy {
     /** Added to the duration of a scan. It exceeds a connection timeout and the start of the retry. */
     static final Duration MIN_DELAY = Duration.ofSeconds(8);
-
-    /** The time in which a holder sends rows to other builders, as a fraction of the time in which it builds them. */
-    private static final double EXPORT_COST = 0.5;
 
     /** The duration of the phase {@code shards}, as a multiple of that of the pass. */
     private static final double SHARDS_DURATION_RATIO = 5;
@@ -90,16 +88,19 @@ final class ReplacementPolicy {
         // The cores are idle from now on, and a scan reads as many rows as the pass. An earlier scan has slowed the
         // unfinished holders.
         double usualNanos = (double) passNanos + scanNanos;
-        backloggedHolders = new TreeSet<>();
+        Map<String, Double> delaysByHolder = new TreeMap<>();
         progressByHolder.forEach((holder, progress) -> {
             double nanos = usualReadNanos == 0 ? 0 : passNanos * (progress.readNanos() / usualReadNanos);
             double passDelayNanos = nanos * (progress.sliceCount() - progress.finishedCount()) / progress.sliceCount();
-            double shardDelayNanos = SHARDS_DURATION_RATIO * Math.max(0, EXPORT_COST * nanos - usualNanos);
-            if (!progress.hasFinished() && passDelayNanos + shardDelayNanos > usualNanos + MIN_DELAY.toNanos()) {
-                backloggedHolders.add(holder);
+            double shardDelayNanos = SHARDS_DURATION_RATIO * (MoveCosts.EXPORT_COST * nanos - usualNanos);
+            if (!progress.hasFinished() && shardDelayNanos > 0) {
+                delaysByHolder.put(holder, passDelayNanos + shardDelayNanos);
             }
         });
-        return !backloggedHolders.isEmpty();
+        // Once one holder justifies a scan, it costs no more to replace each that would delay the shards.
+        boolean isDue = delaysByHolder.values().stream().anyMatch(nanos -> nanos > usualNanos + MIN_DELAY.toNanos());
+        backloggedHolders = isDue ? delaysByHolder.keySet() : Set.of();
+        return isDue;
     }
 
     /** Records the holders whose shards are predicted to end too late, and returns whether there is one. */
