@@ -47,7 +47,7 @@ public final class ShardPlanner {
     /** A worker with a lower weight gets no standby replicas, which would take most of its time. */
     private static final double MIN_STANDBY_WEIGHT = 0.6;
 
-    /** Beyond the first, at most one in this many workers is spared replicas, since each moved replica is copied whole. */
+    /** Beyond the first, at most one in this many workers is spared replicas for its weight, and as many as laggards, since each moved replica is copied whole. */
     private static final int WORKERS_PER_SPARED_WORKER = 10;
 
     private final NodeContext node;
@@ -145,13 +145,14 @@ public final class ShardPlanner {
         recordExcludedWorkers();
         List<String> workers = node.peers().listTargetWorkers();
         double[] weights = computeWeights(workers);
+        int maxCount = Math.max(1, workers.size() / WORKERS_PER_SPARED_WORKER);
         List<String> slowWorkers = sortByWeight(weights)
                 .filter(index -> weights[index] < MIN_STANDBY_WEIGHT)
+                .limit(maxCount)
                 .map(workers::get)
                 .toList();
-        return laggards -> Stream.concat(laggards.stream(), slowWorkers.stream())
+        return laggards -> Stream.concat(laggards.stream().limit(maxCount), slowWorkers.stream())
                 .distinct()
-                .limit(Math.max(1, workers.size() / WORKERS_PER_SPARED_WORKER))
                 .toList();
     }
 
