@@ -8,6 +8,9 @@
 
 **Fix.** The command's version is 3, so it opens a new import. The workers' version is 3 from feature level 2 on. Raising it at once was rejected, since nodes of the two releases would abort each other's imports.
 
+The first version also aborted every upload with a file name, which no worker reads. `RollingUpgradeTest` met one after other changes had reordered its events. A chunk without a digest
+in an import of 0.5.0 is such an upload, and now continues (`UpgradedReadersTest.uploadWithAFileNameContinuesAfterRelease050`).
+
 **Cost.** `finalize-upgrade` aborts the open imports of files. Below level 2, opening and committing an import each read the leader's catalog once more.
 
 **Test.** `UpgradedReadersTest.importOfFilesIsAbortedAtItsNextStep`, whose two new cases fail without the fix.

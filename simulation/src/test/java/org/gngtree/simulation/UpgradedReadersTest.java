@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UpgradedReadersTest {
     private final ScriptedCluster scripted = new ScriptedCluster();
     private int earlierReaderVersion = 1;
+    private boolean declaresSchema;
 
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "2, false", "2, true"})
@@ -49,6 +50,20 @@ class UpgradedReadersTest {
         });
     }
 
+    @Test
+    void uploadWithAFileNameContinuesAfterRelease050() {
+        earlierReaderVersion = 2;
+        declaresSchema = true;
+        scripted.runUnchecked(() -> {
+            long importId = openEarlierImport("1.csv");
+
+            assertThat(scripted.client
+                            .callWithRetries("commit", api -> api.commitImport(importId, 1))
+                            .rowCount())
+                    .isEqualTo(1);
+        });
+    }
+
     private long openEarlierImport(@Nullable String fileName) {
         scripted.cluster.rewriteProposals(this::downgradeCommand);
         long importId = beginImport().id();
@@ -72,7 +87,16 @@ class UpgradedReadersTest {
                         begin.dimension(),
                         begin.maxChunkRowCount(),
                         begin.files(),
-                        new Import.Options(1, true, RowSchema.NONE, null, earlierReaderVersion, null, null, null, null))
+                        new Import.Options(
+                                1,
+                                true,
+                                RowSchema.NONE,
+                                null,
+                                earlierReaderVersion,
+                                declaresSchema ? begin.options().declaredSchema() : null,
+                                null,
+                                null,
+                                null))
                 : command;
     }
 }

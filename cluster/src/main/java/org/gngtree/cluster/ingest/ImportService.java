@@ -137,8 +137,11 @@ public final class ImportService {
      * Returns its resulting state.
      */
     private Import abortIfReadersChanged(Import stored) {
+        // Since release 0.5.0, which declares a schema, the workers digest each chunk that they read.
         boolean hasFiles = !stored.files().fingerprints().isEmpty()
-                || stored.chunks().values().stream().anyMatch(chunk -> chunk.fileName() != null);
+                || stored.chunks().values().stream()
+                        .anyMatch(chunk -> chunk.fileName() != null
+                                && (chunk.digest() != null || stored.options().declaredSchema() == null));
         if (stored.state() != Import.State.OPEN
                 || !hasFiles
                 || Objects.equals(stored.options().workerReaderVersion(), getWorkerReaderVersion())) {
