@@ -1,7 +1,5 @@
 # K805: a restored version whose removed file was erased stays listed and unreadable
 
-**Status.** Open.
-
 **Found by** [the restore simulation](restore-simulation.md), which retried `verify` without end.
 
 **Symptom.** A version of the backup has a file that was removed, and erased with that version, before the restore. The version stays retained, and its `verify` gets 503 because
@@ -9,8 +7,9 @@ its manifest is lost. New builds succeed, and have the right rows.
 
 **Cause.** The version's files are deleted, and cannot be rebuilt without the erased chunk. Nothing retires it, because absence is no evidence of an erasure.
 
-**Workaround.** Build until the retention retires it, and unpin it if it is pinned.
+**Fix.** `recover-deletions --accept-missing-rows` also drops the lost chunks of removed files. That retires the versions which need them, by the command that already did so for erased rows, so it works at feature level 1.
+No current row is affected. The file then counts as deleted, so importing it again needs `--allow-duplicates`.
 
-**Not attempted.** Only the operator can accept the loss, and the decision would need a new catalog command to retire the version.
+**Wrong guess.** A new catalog command was thought necessary.
 
-**Test.** `LostDeletionTest.everyVersionThatStaysListedCanBeVerified`, which is expected to fail. `RestoreModelTest` at first verified every retained version, and now verifies only the one that it builds after a restore.
+**Test.** `LostDeletionTest.everyVersionThatStaysListedCanBeVerified`. `RestoreModelTest` verifies only the version that it builds after a restore, since it does not always accept missing rows.

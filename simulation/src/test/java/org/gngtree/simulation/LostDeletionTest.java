@@ -31,7 +31,6 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a catalog from before a deletion or a compaction. */
 class LostDeletionTest {
@@ -421,7 +420,6 @@ class LostDeletionTest {
     }
 
     @Test
-    @ExpectedToFail("K805: a restored version whose removed file is erased stays listed, and its verification gets 503")
     void everyVersionThatStaysListedCanBeVerified() {
         scenario.scripted.runUnchecked(() -> {
             scenario.importFile("kept.csv", 1, _ -> "other");

@@ -53,7 +53,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
      *
      * <p>A lost chunk of which the successors lack rows that no known edit has deleted is replaced only if {@code acceptsMissingRows}.
      * Otherwise the result names those rows. It is thrown if such a chunk has a folded correction, or is one of {@code staleChunks},
-     * which are the {@link StaleRows#lostChunks}.
+     * which are lost and must be replaced even without a successor.
      */
     public Optional<ApiException> recoverChunks(String name, Set<String> staleChunks, boolean acceptsMissingRows) {
         ChunkReplacer replacer =
@@ -168,6 +168,17 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
 
     /** The rows of intact chunks can be deleted. The {@code lostChunks} must be replaced instead, or a late copy would restore their old values. */
     public record StaleRows(IdSet ids, Set<String> lostChunks) {}
+
+    /** Returns the names of the lost chunks of removed files. Only earlier versions and builds need them. */
+    public Set<String> listLostRemovedChunks(Dataset dataset) {
+        return selectLostChunks(dataset.input().files().stream()
+                        .filter(file -> file.endBuildId() != null)
+                        .flatMap(file -> file.chunks().stream())
+                        .toList())
+                .stream()
+                .map(Chunk::blobName)
+                .collect(Collectors.toSet());
+    }
 
     private static boolean predatesCorrection(Chunk chunk, EditSection section) {
         return ChunkSuccessors.predatesCorrection(
