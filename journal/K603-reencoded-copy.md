@@ -19,5 +19,6 @@ It cuts the columns of a match alike, and records those checksums in the import.
 
 **Cost.** Each commit of files lists the dataset's identities. A new file with the row count of an old one has its first chunk read once more. Neither was measured.
 The comparison needs feature level 2; below it, only the command's own selection recognizes such a copy. It misses an original without a digest that is committed between the comparison and the command.
+Rows that a program sent without a file name lose their checksums when they are merged, and are then no original.
 
 **Tests.** `FileComparisonIT`. It replaces an expected failure on the catalog alone, which has no rows to read.

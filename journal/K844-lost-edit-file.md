@@ -9,7 +9,8 @@
 **Partial fix.** The build now fails and names the imported files that the edit concerns ([K843](K843-lost-column-file.md)). Once those are removed and imported again, a build commits and queries work.
 Replicas that are damaged at different positions are now combined by a vote, like those of column files.
 
-**Open.** The recovery changes the ids of intact rows, and cannot remove a merged file ([K727](K727-lost-merged-chunk.md)). A lost correction also blocks erasure ([K846](K846-lost-correction-blocks-erasure.md)).
+**Open.** The recovery changes the ids of intact rows. It now also removes merged files ([K727](K727-lost-merged-chunk.md)), and lets erasures complete ([K846](K846-lost-correction-blocks-erasure.md)).
+No node can answer by itself: the filter is not kept, and a count and a 64-bit sum do not determine a set of ids, so any answer could have a deleted row.
 
 **Options, none built.** The catalog has only a count and a sum of hashes per chunk, which identify one deleted row but not several. A copy on every worker would not have helped the three workers of the report.
 Discarding the edit on request needs a new command, which must recompute the live ranges of all later deletions and end each version that was built without those rows.

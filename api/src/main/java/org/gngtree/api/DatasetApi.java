@@ -37,8 +37,12 @@ public interface DatasetApi {
     /** {@code GET /v1/datasets/{name}/files}: returns {@code {"files": [...]}} in id order. */
     List<ImportedFile> listFiles(String dataset);
 
-    /** {@code DELETE /v1/datasets/{name}/files/{id}}: omits a file's rows from the builds submitted from now on. */
-    DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey);
+    /** {@code DELETE /v1/datasets/{name}/files/{id}[?lost_chunk=C]}: omits the rows of a file, or of all in its merged chunk C, from the builds submitted from now on. */
+    DatasetStatus removeFile(String dataset, long fileId, @Nullable String lostChunk, @Nullable String idempotencyKey);
+
+    default DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey) {
+        return removeFile(dataset, fileId, null, idempotencyKey);
+    }
 
     default DatasetStatus removeFile(String dataset, long fileId) {
         return removeFile(dataset, fileId, null);

@@ -11,6 +11,7 @@ import org.gngtree.api.UpdateRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.EditMessages;
 import org.gngtree.client.GngTreeClient;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,10 +76,16 @@ final class DatasetCommands {
     void removeFile(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @ArgGroup(multiplicity = "1") FileSelector file,
+            @Option(
+                            names = "--lost-chunk",
+                            paramLabel = "CHUNK",
+                            description = "Also remove all files that share this chunk with it, as an error advises.")
+                    @Nullable
+                    String lostChunk,
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (GngTreeClient client = connection.createClient()) {
-            console.printResult(client.removeFile(name, file.resolveFileId(client, name)));
+            console.printResult(client.removeFile(name, file.resolveFileId(client, name), lostChunk, null));
         }
     }
 

@@ -73,10 +73,12 @@ public sealed interface DatasetCalls extends DatasetApi permits GngTreeClient {
     }
 
     @Override
-    default DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey) {
+    default DatasetStatus removeFile(
+            String dataset, long fileId, @Nullable String lostChunk, @Nullable String idempotencyKey) {
         return getConnection()
                 .getDatasetCaller()
                 .fetchStatus(ApiCall.createForDataset("DELETE", dataset, "/files/" + fileId)
+                        .withParameter("lost_chunk", lostChunk)
                         .withIdempotencyKey(idempotencyKey));
     }
 

@@ -1,6 +1,7 @@
 package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.simulation.DeletionScenario.ALL_ROWS;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 
@@ -10,7 +11,10 @@ import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.api.FileState;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Edit;
@@ -103,7 +107,6 @@ class LostFileTest {
     }
 
     @Test
-    @ExpectedToFail("K846: the lost file of a correction cannot be rewritten, so no later erasure completes")
     void erasureCompletesOnceNoChunkNeedsALostCorrection() {
         scenario.runWithVersion(() -> {
             scenario.importFile("second.csv", 1, _ -> "new");
@@ -120,17 +123,44 @@ class LostFileTest {
         });
     }
 
-    @Test
-    @ExpectedToFail("K727: a merged file is split off before its removal, which needs the rows of the lost chunk")
-    void fileOfALostMergedChunkCanBeRemoved() {
+    @ParameterizedTest(name = "column file: {0}")
+    @ValueSource(booleans = {false, true})
+    void fileOfALostMergedChunkCanBeRemoved(boolean losesColumns) {
         scenario.setChunkRowCount(4);
         scenario.scripted.runUnchecked(() -> {
             IntStream.range(0, 64).forEach(index -> scenario.importFile("file-" + index, 1, _ -> "p" + index));
             scenario.scripted.convergence.waitUntilResolved(
                     "merge", () -> scenario.listChunks().size() == 1 ? null : "pending");
-            destroyAndRestart(scenario.listChunks().getFirst().blobName());
+            if (losesColumns) {
+                scenario.buildVersion();
+            }
+            scenario.updatePerson("p1", "corrected", null);
+            scenario.deletePersons("p2");
+            Chunk chunk = scenario.listChunks().getFirst();
+            destroyAndRestart(losesColumns ? chunk.labelBlobName() : chunk.blobName());
+            assertThatThrownBy(() -> client.callNode(client.drawNode(), api -> api.removeFile(DATASET, 5)))
+                    .hasMessageContaining("--lost-chunk " + chunk.blobName());
+            long revision = scenario.getStatus().revision();
 
-            scenario.scripted.convergence.runWithDeadline("removal", () -> scenario.removeFile(1));
+            DatasetStatus status =
+                    client.callWithRetries("removal", api -> api.removeFile(DATASET, 5, chunk.blobName(), "removal"));
+
+            assertThat(status.rowCount()).isZero();
+            assertThat(status.revision()).isEqualTo(revision + 1);
+            assertThat(client.<List<FileIdentity>>callWithRetries("states", api -> api.listFileIdentities(DATASET)))
+                    .map(FileIdentity::state)
+                    .hasSize(64)
+                    .startsWith(
+                            FileState.REMOVED,
+                            FileState.REMOVED_AFTER_CORRECTION,
+                            FileState.DELETED,
+                            FileState.REMOVED);
+            assertThat(scenario.sendFile("file-0", 0, 1).rowCount()).isEqualTo(4);
+            assertThat(scenario.sendFile("file-2", 8, 1).rowCount()).isEqualTo(4);
+            long buildId = client.callWithRetries(
+                            "build", api -> api.submitBuild(DATASET, new BuildRequest(1L, null, 16), "after"))
+                    .id();
+            assertThat(awaitFinalState(buildId).state()).isEqualTo(BuildState.COMMITTED);
         });
     }
 

@@ -40,6 +40,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(ErasureCommands.ReleaseEdits.class),
     @JsonSubTypes.Type(ErasureCommands.ConfirmErasure.class),
     @JsonSubTypes.Type(MergeCommands.RegroupFiles.class),
+    @JsonSubTypes.Type(MergeCommands.RemoveMergedFiles.class),
     @JsonSubTypes.Type(MergeCommands.DropSupersededFiles.class),
     @JsonSubTypes.Type(EditMerges.ReplaceEdits.class),
     @JsonSubTypes.Type(DatasetCommands.SetPin.class),

@@ -260,15 +260,21 @@ public record DatasetInput(
     }
 
     DatasetInput recordRemovals(Set<Long> fileIds) {
-        Stream<FileIdentity> removed = files.stream()
+        return appendRemovalRecords(files.stream()
                 .filter(file -> fileIds.contains(file.id()) && file.merged() == null)
-                .map(InputFile::toRemovalRecord);
+                .map(InputFile::toRemovalRecord)
+                .toList());
+    }
+
+    DatasetInput appendRemovalRecords(List<FileIdentity> removed) {
         return new DatasetInput(
                 files,
                 nextRowId,
                 lastFileId,
                 schemas,
-                Stream.concat(removedFiles.stream(), removed).distinct().toList(),
+                Stream.concat(removedFiles.stream(), removed.stream())
+                        .distinct()
+                        .toList(),
                 declaredSchema,
                 edits,
                 supersededFiles);

@@ -212,14 +212,17 @@ public final class ErasureCommands {
         }
     }
 
-    /** Sets the {@link Edit#releaseId} of the edits of which no chunk has a row. */
-    public record ReleaseEdits(String dataset) implements Command {
+    /** Sets the {@link Edit#releaseId} of the edits of which no chunk has a row. {@code lostFileNames} are edit files that no member has. */
+    public record ReleaseEdits(
+            String dataset,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable List<String> lostFileNames) implements Command {
         /** Returns the revisions of the edits of {@code dataset} that this command changes. */
-        public static Set<Long> listReleasableRevisions(Dataset dataset) {
+        public Set<Long> listReleasableRevisions(Dataset dataset) {
             // The file of an earlier correction can have values of the rows.
             Set<Long> staleRevisions = EditMerges.listStaleRevisions(dataset);
             Set<Long> revisions = dataset.input().edits().edits().stream()
-                    .takeWhile(edit -> !staleRevisions.contains(edit.revision()))
+                    .takeWhile(edit -> !staleRevisions.contains(edit.revision())
+                            || (lostFileNames != null && lostFileNames.contains(edit.fileName())))
                     .filter(edit -> edit.releaseId() == null)
                     .map(Edit::revision)
                     .collect(Collectors.toCollection(HashSet::new));

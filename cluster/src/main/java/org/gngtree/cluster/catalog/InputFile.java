@@ -153,6 +153,6 @@ public record InputFile(
                 hasLabels(),
                 endBuildId != null,
                 fingerprint,
-                rowCount - countLiveRows());
+                Math.max(0, rowCount - countLiveRows()));
     }
 }

@@ -2,9 +2,14 @@ package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.api.FileState;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that merge small files into one chunk and one record, and split such a chunk again. No row changes. See journal/merged-files.md. */
@@ -120,6 +125,82 @@ public final class MergeCommands {
             }
             regrouping.replaced.forEach(chunk -> chunk.listBlobNames().forEach(editor::removeBlob));
             return changed.withEdits(edits.countCompaction());
+        }
+    }
+
+    /**
+     * Removes all files of the merged chunk {@code chunkName} without reading it. See journal/K727-lost-merged-chunk.md.
+     *
+     * @param fileId one of those files
+     * @param editedStates by id, those that are not {@link FileState#PRESENT} at {@code baseRevision}
+     */
+    @SinceLevel(FeatureLevels.LEVEL_2)
+    public record RemoveMergedFiles(
+            String key,
+            String dataset,
+            long fileId,
+            String chunkName,
+            long baseRevision,
+            SortedMap<Long, FileState> editedStates)
+            implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("remove/" + dataset + "/" + key, "a file removal", () -> {
+                Dataset current = editor.getBase().requireDataset(dataset);
+                InputFile owner = current.input().listMergedOwners(Set.of(fileId)).stream()
+                        .filter(file -> file.chunks().getFirst().blobName().equals(chunkName))
+                        .findFirst()
+                        .orElseThrow(() -> new ApiException(
+                                ErrorCode.CONFLICT,
+                                "file " + fileId + " does not share chunk " + chunkName
+                                        + " with other files; omit lost_chunk"));
+                DatasetEdits edits = current.input().edits();
+                if (edits.findLastRevision() > baseRevision || !edits.exports().isEmpty()) {
+                    throw new ApiException(
+                            ErrorCode.UNAVAILABLE,
+                            "dataset '" + dataset + "' is being edited or exported; repeat the request");
+                }
+                editor.putDataset(current.withInput(removeFiles(current.input(), owner, editor.getNextId())));
+                return 0;
+            });
+        }
+
+        /** The chunk stays listed for the versions that have it, as that of the first file. */
+        private DatasetInput removeFiles(DatasetInput input, InputFile owner, long endBuildId) {
+            List<MergedFile> members = owner.decodeMergedFiles();
+            DatasetEdits edits = input.edits();
+            List<FileIdentity> removedFiles = new ArrayList<>();
+            for (MergedFile member : members) {
+                FileIdentity file = member.identity();
+                FileState state = editedStates.get(file.id());
+                if (MergedFiles.isAnonymous(file)) {
+                    continue;
+                }
+                if (state == null) {
+                    removedFiles.add(new FileIdentity(
+                            file.id(),
+                            file.name(),
+                            true,
+                            file.fingerprint(),
+                            file.chunks(),
+                            file.vectorDigest(),
+                            file.columnDigest()));
+                } else {
+                    edits = edits.putFile(
+                                    file.hasErasedName()
+                                            ? member.toEditedFile()
+                                            : member.toEditedFile().dropName())
+                            .withRecordedState(
+                                    file.id(),
+                                    state == FileState.CORRECTED ? FileState.REMOVED_AFTER_CORRECTION : null);
+                }
+            }
+            InputFile removed = InputFile.fromMergedFiles(
+                            members.subList(0, 1), owner.chunks().getFirst(), owner.firstBuildId())
+                    .withEndBuildId(endBuildId);
+            return input.replaceFiles(owner.id(), owner.id(), List.of(removed))
+                    .withEdits(edits)
+                    .appendRemovalRecords(removedFiles);
         }
     }
 

@@ -74,8 +74,7 @@ public final class EditMerger {
             List<List<Edit>> groups =
                     dataset.input().edits().edits().isEmpty() ? List.of() : selectGroups(catalog, dataset, isDue);
             if (!groups.isEmpty() && !new InputReaders(catalog, dataset).forbidsReplacement()) {
-                groups.forEach(group -> Tasks.tryAction(
-                        "Merging the edits of " + dataset.name(), () -> rewriteGroup(catalog, dataset, group)));
+                groups.forEach(group -> tryRewriteGroup(catalog, dataset, group));
             }
         }
     }
@@ -129,6 +128,17 @@ public final class EditMerger {
             }
         }
         return groups;
+    }
+
+    /** One unreadable file must not keep the stale values in the others of its group. */
+    private void tryRewriteGroup(Catalog catalog, Dataset dataset, List<Edit> group) {
+        if (!Tasks.tryAction("Merging the edits of " + dataset.name(), () -> rewriteGroup(catalog, dataset, group))
+                && group.size() > 1) {
+            Set<Long> staleRevisions = EditMerges.listStaleRevisions(dataset);
+            group.stream()
+                    .filter(edit -> staleRevisions.contains(edit.revision()))
+                    .forEach(edit -> tryRewriteGroup(catalog, dataset, List.of(edit)));
+        }
     }
 
     /** A restored catalog may lack what its files were merged with. */

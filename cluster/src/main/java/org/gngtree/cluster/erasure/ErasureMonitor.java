@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -19,10 +20,12 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.EditHistory;
+import org.gngtree.cluster.catalog.EditMerges;
 import org.gngtree.cluster.catalog.ErasureCommands;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Broadcast;
@@ -44,6 +47,9 @@ public final class ErasureMonitor {
     private static final RpcMethod<Long, UnlistedOwners> LIST = RpcMethod.define(
             "erasure.list", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), Long.class, UnlistedOwners.class);
 
+    private static final RpcMethod<String, Boolean> HAS_FILE = RpcMethod.define(
+            "erasure.has-file", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), String.class, Boolean.class);
+
     private final NodeContext node;
     private final BlobStore store;
     private final OrphanedFiles orphans;
@@ -53,15 +59,18 @@ public final class ErasureMonitor {
         this.store = store;
         this.orphans = orphans;
         node.rpc().registerHandler(LIST, this::listLocalOwners);
+        node.rpc().registerHandler(HAS_FILE, name -> store.listBlobFiles().contains(name));
     }
 
     /** Releases the edits that no chunk has, and confirms those that no node has. Runs on the leader. */
     void advanceErasures(Leadership leadership) {
         for (Dataset dataset : leadership.getCatalog().datasets().values()) {
-            if (dataset.input().edits().edits().stream().anyMatch(edit -> !edit.erased())
-                    && !ErasureCommands.ReleaseEdits.listReleasableRevisions(dataset)
-                            .isEmpty()) {
-                leadership.commitCommand(new ErasureCommands.ReleaseEdits(dataset.name()));
+            if (dataset.input().edits().edits().stream().anyMatch(edit -> edit.releaseId() == null)) {
+                List<String> lostNames = listLostFiles(leadership.getCatalog(), dataset);
+                var release = new ErasureCommands.ReleaseEdits(dataset.name(), lostNames.isEmpty() ? null : lostNames);
+                if (!release.listReleasableRevisions(dataset).isEmpty()) {
+                    leadership.commitCommand(release);
+                }
             }
         }
         Catalog catalog = leadership.getCatalog();
@@ -89,6 +98,33 @@ public final class ErasureMonitor {
                 leadership.commitCommand(new ErasureCommands.ConfirmErasure(history.name(), revisions));
             }
         }
+    }
+
+    /** Returns the first edit files with stale values, as long as no member has them. They cannot be rewritten, and need not be. */
+    private List<String> listLostFiles(Catalog catalog, Dataset dataset) {
+        Set<Long> staleRevisions = EditMerges.listStaleRevisions(dataset);
+        return dataset.input().edits().edits().stream()
+                .filter(edit -> catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                        && staleRevisions.contains(edit.revision()))
+                .map(Edit::fileName)
+                .takeWhile(name -> Optional.ofNullable(catalog.blobs().get(name))
+                                .filter(blob -> isAbsent(name, blob.replicas()))
+                                .isPresent()
+                        && isAbsent(name, List.copyOf(catalog.members().keySet())))
+                .toList();
+    }
+
+    /** Returns whether each of {@code members} confirms that it has no copy of file {@code name}, not even a damaged one. */
+    private boolean isAbsent(String name, List<String> members) {
+        if (members.stream().anyMatch(node.catalogClient()::hasHeartbeatTimedOut)) {
+            return false;
+        }
+        SortedMap<String, Boolean> replies = Broadcast.callEach(
+                node.scheduler(),
+                HedgePolicy.LARGE_QUERY,
+                members,
+                member -> node.peers().callNode(member, HAS_FILE, name));
+        return replies.size() == members.size() && !replies.containsValue(true);
     }
 
     public ErasureStatus describeErasure(String name) {

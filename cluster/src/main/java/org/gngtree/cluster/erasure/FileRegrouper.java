@@ -124,14 +124,17 @@ public final class FileRegrouper {
                             .map(owner -> planSplit(owner, fileIds))
                             .toList(),
                     (plan, error) -> {
+                        InputFile owner = plan.files.getFirst();
+                        String chunkName = owner.chunks().getFirst().blobName();
                         throw new ApiException(
                                 ErrorCode.UNAVAILABLE,
-                                "the file shares chunk "
-                                        + plan.files
-                                                .getFirst()
-                                                .chunks()
-                                                .getFirst()
-                                                .blobName() + ", which cannot be split: " + error.getMessage());
+                                "the file shares chunk %s, which cannot be split: %s. If that chunk is lost, remove all its files, %d to %d, with 'gngtree dataset remove-file' and --lost-chunk %s"
+                                        .formatted(
+                                                chunkName,
+                                                error.getMessage(),
+                                                owner.id(),
+                                                owner.id() + owner.countFiles() - 1,
+                                                chunkName));
                     });
         }
         throw new ApiException(

@@ -2,6 +2,9 @@ package org.gngtree.cluster.node;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetApi;
@@ -17,6 +20,9 @@ import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.DatasetCommands;
 import org.gngtree.cluster.catalog.DatasetInput;
 import org.gngtree.cluster.catalog.EditHistory;
+import org.gngtree.cluster.catalog.FileStates;
+import org.gngtree.cluster.catalog.InputFile;
+import org.gngtree.cluster.catalog.MergeCommands;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
@@ -26,6 +32,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.monitor.TreeBrowser;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.storage.LostEdits;
 import org.gngtree.cluster.verify.VersionVerifier;
 import org.jspecify.annotations.Nullable;
 
@@ -142,7 +149,40 @@ final class NodeDatasetApi implements DatasetApi {
     }
 
     @Override
-    public DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey) {
+    public DatasetStatus removeFile(
+            String dataset, long fileId, @Nullable String lostChunk, @Nullable String idempotencyKey) {
+        return lostChunk == null
+                ? removeSingleFile(dataset, fileId, idempotencyKey)
+                : removeMergedFiles(dataset, fileId, lostChunk, idempotencyKey);
+    }
+
+    private DatasetStatus removeMergedFiles(
+            String dataset, long fileId, String chunkName, @Nullable String idempotencyKey) {
+        Catalog catalog = node.catalogClient().readLatest();
+        new LostEdits(catalog).checkReadable(catalog, dataset);
+        DatasetInput input = catalog.requireDataset(dataset).input();
+        SortedMap<Long, FileState> states = new TreeMap<>();
+        for (InputFile owner : input.listMergedOwners(Set.of(fileId))) {
+            edits
+                    .createFileStates(input)
+                    .listPresentFiles(id -> id >= owner.id() && id < owner.id() + owner.countFiles())
+                    .stream()
+                    .map(FileStates.PresentFile::identity)
+                    .filter(file -> file.state() != FileState.PRESENT)
+                    .forEach(file -> states.put(file.id(), file.resolveState()));
+        }
+        writes.submitRequest(
+                idempotencyKey,
+                key -> new MergeCommands.RemoveMergedFiles(
+                        key, dataset, fileId, chunkName, catalog.getDatasetRevision(dataset), states),
+                "remove-file",
+                dataset,
+                fileId,
+                chunkName);
+        return node.getCatalog().describeDataset(dataset);
+    }
+
+    private DatasetStatus removeSingleFile(String dataset, long fileId, @Nullable String idempotencyKey) {
         // Once the file has a chunk of its own, the catalog records each further correction of it.
         new FileRegrouper(node).isolateFile(dataset, fileId);
         Catalog catalog = node.getCatalog();

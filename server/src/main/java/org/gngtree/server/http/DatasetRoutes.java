@@ -22,9 +22,12 @@ final class DatasetRoutes {
                                 request -> Map.of("files", api.listFiles(request.getString("name"))))
                         .withImportRole(),
                 Route.createJson(
-                        "DELETE /v1/datasets/{name}/files/{id}",
+                        "DELETE /v1/datasets/{name}/files/{id}?lost_chunk",
                         request -> api.removeFile(
-                                request.getString("name"), request.getLong("id"), request.getIdempotencyKey())),
+                                request.getString("name"),
+                                request.getLong("id"),
+                                request.getOptionalString("lost_chunk"),
+                                request.getIdempotencyKey())),
                 Route.createJson(
                         "PUT /v1/datasets/{name}/retention?version_count",
                         request -> api.setRetention(
