@@ -3,13 +3,11 @@ package org.gngtree.cluster.rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -36,14 +34,6 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the reply type
  */
 public final class Scatter<I, R> {
-    /** A confirmation of progress holds for this multiple of the call's age, up to the next limit, so that checks add few messages to an overload. */
-    private static final int CONFIRMATION_FACTOR = 4;
-
-    private static final Duration MAX_CONFIRMATION = Duration.ofSeconds(2);
-
-    /** Three replicas tolerate this many faulty nodes. More nodes that stall or refuse calls indicate an overload of the cluster. */
-    private static final int MAX_FAULTY_NODE_COUNT = 2;
-
     /** The delays before the repetitions of a refused call. Their sum is about the backlog at which a worker refuses searches. */
     private static final List<Duration> REPETITION_DELAYS =
             List.of(Duration.ofMillis(500), Duration.ofSeconds(1), Duration.ofSeconds(2));
@@ -243,13 +233,7 @@ public final class Scatter<I, R> {
         /** Null once the call has ended, so that its reply is not retained. */
         private @Nullable CompletableFuture<?> call;
 
-        /** When the call started, or the last confirmation of its progress ends. */
-        private long progressNanoTime;
-
-        /** When the unconfirmed progress check counts as failed, if there is one. */
-        private OptionalLong checkEndNanoTime = OptionalLong.empty();
-
-        private long startNanoTime;
+        private final CallProgress progress = new CallProgress();
         private boolean holdsSlot;
         private final List<R> substituteReplies = new ArrayList<>();
         private final Set<I> substitutedItems = new HashSet<>();
@@ -305,13 +289,12 @@ public final class Scatter<I, R> {
         private final List<Group> groups = new ArrayList<>();
         private final CallDurations durations = new CallDurations();
         private final List<Group> waitingGroups = new ArrayList<>();
-        private final Set<String> faultyNodes = new HashSet<>();
-        private final Map<String, Boolean> diversionsByStalledNode = new HashMap<>();
+        private final ReplicaSelector selector = new ReplicaSelector(substituteBudget, isStalled, stragglers::isSlow);
         private int usedSlotCount;
         private int topGroupCount;
         private int coveredCount;
 
-        /** The item for which {@link #startGroups} has last found no replica. */
+        /** The item for which {@link #createGroups} has last found no replica. */
         private @Nullable I exhaustedItem;
 
         Execution(Consumer<R> sink) {
@@ -349,7 +332,7 @@ public final class Scatter<I, R> {
         private List<Group> createGroups(List<I> items, Set<String> excludedNodes, @Nullable Group parent) {
             Map<String, Group> groupsByNode = new LinkedHashMap<>();
             for (I item : items) {
-                String node = findReplica(item, excludedNodes);
+                String node = selector.findReplica(replicaFunction.apply(item), excludedNodes);
                 if (node == null) {
                     exhaustedItem = item;
                     return List.of();
@@ -360,33 +343,6 @@ public final class Scatter<I, R> {
                         .add(item);
             }
             return new ArrayList<>(groupsByNode.values());
-        }
-
-        private @Nullable String findReplica(I item, Set<String> excludedNodes) {
-            String stalledReplica = null;
-            for (String replica : replicaFunction.apply(item)) {
-                if (excludedNodes.contains(replica)) {
-                    continue;
-                }
-                if (isStalled.test(replica)) {
-                    stalledReplica = Objects.requireNonNullElse(stalledReplica, replica);
-                } else if (stalledReplica == null) {
-                    return replica;
-                } else if (!stragglers.isSlow(replica)) {
-                    return diversionsByStalledNode.computeIfAbsent(stalledReplica, this::tryAdmitFailover)
-                            ? replica
-                            : stalledReplica;
-                }
-            }
-            return stalledReplica;
-        }
-
-        /** Returns whether items may move away from {@code node}, which is stalled, overdue or has refused them. */
-        private boolean tryAdmitFailover(String node) {
-            if (faultyNodes.size() < MAX_FAULTY_NODE_COUNT) {
-                faultyNodes.add(node);
-            }
-            return faultyNodes.contains(node) || substituteBudget.getAsBoolean();
         }
 
         private void startWaitingGroups() {
@@ -406,8 +362,7 @@ public final class Scatter<I, R> {
         }
 
         private void startGroup(Group group) {
-            group.startNanoTime = scheduler.getNanoTime();
-            group.progressNanoTime = group.startNanoTime;
+            group.progress.recordStart(scheduler.getNanoTime());
             groups.add(group);
             CompletableFuture<R> call = callStarter.startCall(group.node, group.items);
             group.call = call;
@@ -415,7 +370,7 @@ public final class Scatter<I, R> {
                     call,
                     reply -> {
                         group.call = null;
-                        durations.addNanos(scheduler.getNanoTime() - group.startNanoTime);
+                        durations.addNanos(group.progress.getAgeNanos(scheduler.getNanoTime()));
                         coverGroup(group, List.of(reply));
                     },
                     error -> {
@@ -458,7 +413,9 @@ public final class Scatter<I, R> {
             group.isRefused |= isRefusal;
             if (!group.isSubstituted && group.canBeBisected()) {
                 bisectGroup(group);
-            } else if (!group.isSubstituted && isRefusal && (isRefusalFinal || !tryAdmitFailover(group.node))) {
+            } else if (!group.isSubstituted
+                    && isRefusal
+                    && (isRefusalFinal || !selector.tryAdmitFailover(group.node))) {
                 group.isSubstituted = true;
                 group.hasFailedSubstitute = true;
             } else if (!group.isSubstituted) {
@@ -567,7 +524,7 @@ public final class Scatter<I, R> {
                 if (!group.isNeeded()) {
                     continue;
                 }
-                long elapsedNanos = nanoTime - group.progressNanoTime;
+                long elapsedNanos = group.progress.getUnconfirmedNanos(nanoTime);
                 if (elapsedNanos > reportDelayNanos) {
                     stragglers.reportOverdueCall(group.node);
                 }
@@ -591,7 +548,7 @@ public final class Scatter<I, R> {
                         (hedgesSubstitutesEarly || group.excludedNodes.isEmpty()) && !isHedgingPostponed.getAsBoolean();
                 if ((isOverdue || (mayHedgeEarly && elapsedNanos > delayNanos))
                         && hasFailedProgressCheck(group, nanoTime)
-                        && (isOverdue ? tryAdmitFailover(group.node) : substituteBudget.getAsBoolean())) {
+                        && (isOverdue ? selector.tryAdmitFailover(group.node) : substituteBudget.getAsBoolean())) {
                     hedgeGroup(group);
                 }
             }
@@ -607,24 +564,13 @@ public final class Scatter<I, R> {
             if (progressCheck == null) {
                 return true;
             }
-            if (group.checkEndNanoTime.isEmpty()) {
-                group.checkEndNanoTime =
-                        OptionalLong.of(nanoTime + hedgePolicy.minDelay().toNanos());
+            if (group.progress.tryStartCheck(nanoTime + hedgePolicy.minDelay().toNanos())) {
                 mailbox.watchCall(
                         progressCheck.startCheck(group.node, Objects.requireNonNull(group.call)),
-                        isProgressing -> recordProgress(group, isProgressing),
-                        _ -> recordProgress(group, false));
+                        isProgressing -> group.progress.recordCheck(isProgressing, scheduler.getNanoTime()),
+                        _ -> group.progress.recordCheck(false, scheduler.getNanoTime()));
             }
-            return nanoTime - group.checkEndNanoTime.getAsLong() >= 0;
-        }
-
-        private void recordProgress(Group group, boolean isProgressing) {
-            long nanoTime = scheduler.getNanoTime();
-            if (isProgressing) {
-                group.progressNanoTime = nanoTime
-                        + Math.min(CONFIRMATION_FACTOR * (nanoTime - group.startNanoTime), MAX_CONFIRMATION.toNanos());
-            }
-            group.checkEndNanoTime = isProgressing ? OptionalLong.empty() : OptionalLong.of(nanoTime);
+            return group.progress.hasFailedCheck(nanoTime);
         }
     }
 }
