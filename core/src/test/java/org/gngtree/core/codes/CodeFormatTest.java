@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.Checksums;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,21 @@ class CodeFormatTest {
         checksum.update(SEGMENT.toBytes());
         assertThat(SEGMENT.toBytes()).hasSize(8 + 12 * 64 + 1100 + 18 * (32 + 48 * 64));
         assertThat(checksum.getValue()).isEqualTo(757_463_248L);
+    }
+
+    /** With this seed, summing one row's squared offsets by vector lane gives another error byte. The checksum is that of the sum in axis order. */
+    @Test
+    void anErrorAtTheBoundaryOfTwoBytesIsSummedInAxisOrder() {
+        SplittableRandom random = new SplittableRandom(165);
+        float[] values = new float[4096 * 64];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = random.nextFloat();
+        }
+
+        byte[] bytes = CodeSegment.encodeRows(CodeBasis.trainBasis(new RowBlock(64, 0)), RowBlock.wrap(64, 0, values))
+                .toBytes();
+
+        assertThat(Checksums.computeCrc(bytes, 0, bytes.length)).isEqualTo(-340_935_759);
     }
 
     @Test
