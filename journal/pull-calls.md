@@ -8,6 +8,7 @@ of data. The [small replies](build-barriers.md#small-replies) covered only those
 | A pull's first call to a source returns its whole reply, up to one transfer, and the replies of the next shards that fit 256 KiB together. Omitted ones are requested again with the next call. The limit of 16 KiB is gone | 455, 420, 428 calls fell to 262, 278, 254 for 146 shards (`PullCallTest`, simulated, three seeds) |
 | A page counts the rows of a row file by their bits, and selects only those that it sends. Before, each page of 2 MB selected all rows of all slices | A moved shard of 60 pages selects its rows once instead of about 30 times (calculated) |
 | At most six of the eight bulk replies in production read row files, at the priority of the build. Copies, patches and blob pieces no longer wait behind them | Not timed |
+| A pull starts with its local rows, not at a random source | Their 0.3 s overlap the wait for the others (calculated) |
 | The parent's codebooks are fetched during the pull, not before it | One serial call per shard (calculated) |
 | When a pull ends, the builder fetches the larger replies of its next shard in the background, page by page, within the same 1/32 of the heap. A large shard has the task memory to itself, so its pull overlapped no building | 4 to 13% of the bytes arrive before the leader requests their shard, with equal calls and bytes (`PullCallTest`, simulated, five seeds). Not timed |
 

@@ -44,6 +44,7 @@ public final class Scatter<I, R> {
     private final CallStarter<I, R> callStarter;
     private StragglerMonitor stragglers = StragglerMonitor.NONE;
     private int maxGroupCount = Integer.MAX_VALUE;
+    private @Nullable String firstNode;
     private BooleanSupplier substituteBudget = () -> true;
     private BooleanSupplier isHedgingPostponed = () -> false;
     private @Nullable CompletableFuture<?> abortSignal;
@@ -191,6 +192,12 @@ public final class Scatter<I, R> {
         return this;
     }
 
+    /** Makes the groups of {@link #limitConcurrency} start at {@code node}, if it has one. Returns this scatter. */
+    public Scatter<I, R> startWithNode(String node) {
+        firstNode = node;
+        return this;
+    }
+
     /** Passes each reply to {@code sink} on the calling thread. Throws if no replica can serve some item. */
     public void streamReplies(List<I> items, Consumer<R> sink) {
         Execution execution = new Execution(sink);
@@ -320,7 +327,10 @@ public final class Scatter<I, R> {
                 throw createError(ErrorCode.UNAVAILABLE, exhaustedItem, "a required file has no replica on any worker");
             }
             if (topGroups.size() > maxGroupCount) {
-                Collections.rotate(topGroups, (int) scheduler.getRandomLong());
+                int firstIndex =
+                        topGroups.stream().map(group -> group.node).toList().indexOf(firstNode);
+                // The last group starts first.
+                Collections.rotate(topGroups, firstIndex < 0 ? (int) scheduler.getRandomLong() : -1 - firstIndex);
             }
             topGroups.forEach(group -> group.repetitionCount = repetitionCount);
             topGroupCount += topGroups.size();

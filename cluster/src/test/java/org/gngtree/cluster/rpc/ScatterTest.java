@@ -273,6 +273,16 @@ class ScatterTest {
     }
 
     @Test
+    void startsLimitedCallsAtTheNamedNode() {
+        Scatter<Integer, String> scatter =
+                new Scatter<>(scheduler, HedgePolicy.BUILD, item -> List.of("node-" + item), (node, _) -> node);
+
+        assertThat(scatter.limitConcurrency(1).startWithNode("node-17").collectReplies(ITEMS))
+                .hasSameSizeAs(ITEMS)
+                .startsWith("node-17");
+    }
+
+    @Test
     void failsWhenAllReplicasOfAnItemAreUnreachable() {
         assertThatThrownBy(() -> scatterItems((node, items) -> {
                     if (node <= 2) {

@@ -64,45 +64,45 @@ public final class PatchDecoder {
             switch (type) {
                 case PatchEncoder.LITERAL -> output.write(patch, skipBytes(buffer, count), count);
                 case PatchEncoder.CODES, PatchEncoder.CODES_WITH_AXIS_ERRORS ->
-                    writeCodes(buffer, new CodeFrame(dimension, count), type != PatchEncoder.CODES, output);
+                    writeCodes(patch, buffer, new CodeFrame(dimension, count), type != PatchEncoder.CODES, output);
                 case PatchEncoder.IDS -> writeIds(count, buffer.get(), buffer.getLong(), output);
                 default -> throw new IllegalArgumentException("patch has the unknown operation type " + type);
             }
         }
     }
 
-    private void writeCodes(ByteBuffer patch, CodeFrame frame, boolean hasAxisErrors, OutputStream output)
+    private void writeCodes(
+            byte[] patchBytes, ByteBuffer patch, CodeFrame frame, boolean hasAxisErrors, OutputStream output)
             throws IOException {
         Objects.checkIndex(frame.getRowCount() - 1, CodeSegment.MAX_ROW_COUNT);
         int gapSize = hasAxisErrors ? IndexLayout.AXIS_ERROR_GAP_BYTES : 0;
         int gapOffset = skipBytes(patch, gapSize);
         byte[] bytes = allocateFrame(CodeTable.computeBufferBytes(frame));
         patch.get(bytes, 0, CodeFrame.ERROR_OFFSET).get(bytes, frame.getBoxOffset(), frame.getBoxSize());
-        int[] rows = readRowNumbers(patch, frame.getRowCount());
-        loadArrivals(patch, rows, frame.getColumnCount(), hasAxisErrors);
+        int[] rows = readRowNumbers(patchBytes, patch, frame.getRowCount());
+        loadArrivals(patchBytes, patch, rows, frame.getColumnCount(), hasAxisErrors);
         if (ids.remaining() < rows.length) {
             ids = LongBuffer.allocate(2 * ids.position() + rows.length).put(ids.flip());
         }
         table.storeFrame(frame, rows, bytes, ids);
         output.write(bytes, frame.getSize(), hasAxisErrors ? rows.length : 0);
-        output.write(patch.array(), gapOffset, gapSize);
+        output.write(patchBytes, gapOffset, gapSize);
         output.write(bytes, 0, frame.getSize());
     }
 
-    private int[] readRowNumbers(ByteBuffer patch, int rowCount) {
+    private int[] readRowNumbers(byte[] patchBytes, ByteBuffer patch, int rowCount) {
         int[] rows = new int[rowCount];
         int bitCount = PatchEncoder.countRowBits(baseRowCount);
         int offset = skipBytes(patch, PatchEncoder.computeNumberBytes(rowCount, bitCount));
-        byte[] bytes = patch.array();
         for (int code = 0, bit = 0; code < rowCount; code++, bit += bitCount) {
-            long bits = (long) Buffers.LONGS.get(bytes, offset + (bit >>> 3));
+            long bits = (long) Buffers.LONGS.get(patchBytes, offset + (bit >>> 3));
             rows[code] = (int) (bits >>> (bit & 7) & ((1L << bitCount) - 1)) - 1;
         }
         return rows;
     }
 
     /** Adds the arrivals to the table, and replaces {@link BaseRows#NO_ROW} in {@code rows} by their numbers. */
-    private void loadArrivals(ByteBuffer patch, int[] rows, int columnCount, boolean hasAxisErrors) {
+    private void loadArrivals(byte[] patchBytes, ByteBuffer patch, int[] rows, int columnCount, boolean hasAxisErrors) {
         int idSize = patch.get();
         // Without an axis error, the last byte of the id stands for it.
         int errorOffset = hasAxisErrors ? idSize : idSize - 1;
@@ -111,9 +111,9 @@ public final class PatchDecoder {
                 int offset = skipBytes(patch, errorOffset + CodeTable.ERROR_COUNT + columnCount);
                 table.loadRow(
                         nextRow,
-                        patch.array(),
+                        patchBytes,
                         offset + errorOffset,
-                        IdColumn.decodeDifference(patch.array(), offset, idSize));
+                        IdColumn.decodeDifference(patchBytes, offset, idSize));
                 rows[code] = nextRow++;
             }
         }

@@ -140,9 +140,9 @@ final class ReplyPrefetcher implements Workspace.StageState {
             while (wholeReply.isPresent() || (!request.partitions().isEmpty() && canPrefetch(shard))) {
                 byte[] page = wholeReply.isPresent()
                         ? wholeReply.get()
-                        : node.peers()
-                                .callNode(source.worker, SubtreeRequest.METHOD, request)
-                                .array();
+                        : Codec.BULK
+                                .encoder()
+                                .apply(node.peers().callNode(source.worker, SubtreeRequest.METHOD, request));
                 SubtreeReply reply = SubtreeReply.readFrom(Codec.BULK.decoder().apply(page));
                 if (reply.equals(SubtreeReply.SORTING) || !tryReserve(shard, page)) {
                     return;

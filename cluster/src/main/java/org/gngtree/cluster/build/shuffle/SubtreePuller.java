@@ -90,6 +90,8 @@ final class SubtreePuller {
                             return true;
                         })
                 .limitConcurrency(computeCallLimit(workspace))
+                // The local rows take longest, and overlap the waits for the other sources.
+                .startWithNode(node.getName())
                 .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
                 .collectReplies(request.partitions())
                 .stream()
