@@ -63,11 +63,11 @@ class CorrectedBuildTest {
         });
     }
 
-    /** Also starts builds at the feature level of release 0.5.0. */
+    /** Also starts builds at the feature level of release 0.5.0. The command of a repeated request has no rows. */
     private static Command hideCorrection(Command command) {
         return switch (command) {
             case RequestCommands.ApplyRequest applied
-            when applied.action() instanceof EditCommands.CommitEdit edit ->
+            when applied.action() instanceof EditCommands.CommitEdit edit && edit.corrected() != null ->
                 applied.request()
                         .wrapCommand(edit.withRows(
                                 edit.file(),
