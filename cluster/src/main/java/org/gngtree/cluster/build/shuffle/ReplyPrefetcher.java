@@ -62,6 +62,7 @@ final class ReplyPrefetcher implements Workspace.StageState {
         finishedKeys.add(treeNodeIds[0]);
         Shard shard = shards.remove(treeNodeIds[0]);
         if (shard != null) {
+            shard.discardPages();
             reservedBytes -= shard.reservedBytes;
             reservation.forceResize(reservedBytes);
         }
@@ -238,6 +239,7 @@ final class ReplyPrefetcher implements Workspace.StageState {
 
     @Override
     public synchronized void discardState() {
+        shards.values().forEach(Shard::discardPages);
         shards.clear();
         reservation.close();
     }
@@ -270,6 +272,11 @@ final class ReplyPrefetcher implements Workspace.StageState {
 
         Shard(int[] treeNodeIds) {
             this.treeNodeIds = treeNodeIds;
+        }
+
+        /** A call that still runs keeps this shard reachable after its reservation has ended. */
+        void discardPages() {
+            pages.values().removeIf(CompletableFuture::isDone);
         }
 
         boolean lacksReply(Source source) {
