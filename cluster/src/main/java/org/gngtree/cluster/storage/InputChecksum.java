@@ -1,9 +1,9 @@
 package org.gngtree.cluster.storage;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.core.attributes.AttributeChecksum;
@@ -26,18 +26,20 @@ public record InputChecksum(long rowChecksum, long chunkChecksum, long attribute
 
     /** Returns the checksums of {@code rows}, which belong to {@code chunk}. */
     public static InputChecksum sumRows(Chunk chunk, RowBlock rows) {
-        return sumRows(_ -> chunk.firstId(), rows);
+        long[] firstIds = new long[rows.getRowCount()];
+        Arrays.fill(firstIds, chunk.firstId());
+        return sumRows(firstIds, rows);
     }
 
-    /** Returns the checksums of {@code rows}. {@code firstIdFunction} maps an id to the first id of its chunk. */
-    public static InputChecksum sumRows(LongUnaryOperator firstIdFunction, RowBlock rows) {
+    /** Returns the checksums of {@code rows}. {@code firstIds} has the first id of each row's chunk. */
+    public static InputChecksum sumRows(long[] firstIds, RowBlock rows) {
         int dimension = rows.getDimension();
         long rowSum = 0;
         long chunkSum = 0;
         for (int row = 0; row < rows.getRowCount(); row++) {
             long hash = Hashes.hashRow(rows.getValues(), row * dimension, dimension);
             rowSum += Hashes.combine(hash, rows.getIds()[row]);
-            long firstId = firstIdFunction.applyAsLong(rows.getIds()[row]);
+            long firstId = firstIds[row];
             chunkSum += Hashes.combine(hash, rows.getIds()[row] - firstId) * getWeight(firstId);
         }
         return new InputChecksum(rowSum, chunkSum, 0);

@@ -36,7 +36,12 @@ final class LiveChunks {
 
     /** Returns the checksums of {@code rows}, which must be live. */
     InputChecksum sumRows(RowBlock rows) {
-        return InputChecksum.sumRows(this::findFirstId, rows);
+        // In a loop of their own, the cache misses of the lookups overlap.
+        long[] chunkFirstIds = new long[rows.getRowCount()];
+        for (int row = 0; row < chunkFirstIds.length; row++) {
+            chunkFirstIds[row] = findFirstId(rows.getId(row));
+        }
+        return InputChecksum.sumRows(chunkFirstIds, rows);
     }
 
     private long findFirstId(long id) {
