@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the worker that builds each subtree: the one that has most of its rows, within a load limit. Subtrees and workers are numbered from
- * 0, the subtrees in depth-first order. A load is in the unit of {@link MoveCosts}. See journal/subtree-placement.md and journal/speed-placement.md.
+ * 0, the subtrees in their {@link SubtreeOrder}. A load is in the unit of {@link MoveCosts}. See journal/subtree-placement.md and journal/speed-placement.md.
  */
 public final class SubtreePlacement {
     /** An overloaded worker gives subtrees away down to this multiple of its share, and the others take them up to it. */

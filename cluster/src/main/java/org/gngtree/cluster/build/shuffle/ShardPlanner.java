@@ -27,6 +27,7 @@ import org.gngtree.core.shard.ShardAncestry;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.MoveCosts;
 import org.gngtree.core.shuffle.NodeStatistics;
+import org.gngtree.core.shuffle.SubtreeOrder;
 import org.gngtree.core.shuffle.SubtreePlacement;
 import org.gngtree.core.shuffle.WorkerShares;
 import org.gngtree.core.tree.UpperTree;
@@ -90,7 +91,7 @@ public final class ShardPlanner {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
         shares.addSamples(measurePass());
-        int[] treeNodeIds = tree.getSubtreeNodeIds();
+        int[] treeNodeIds = SubtreeOrder.sortByProximity(tree);
         int[] subtreeByNodeId = new int[tree.getTreeNodeCount()];
         IntStream.range(0, treeNodeIds.length).forEach(subtree -> subtreeByNodeId[treeNodeIds[subtree]] = subtree);
         double[] weights = computeWeights(workers);
@@ -107,7 +108,16 @@ public final class ShardPlanner {
             }
         }
         int regionCount = input.plan().placement() == ExecutionPlan.Placement.SCATTERED ? SCATTERED_REGION_COUNT : 1;
-        RowGroups groups = RowGroups.sort(placement.placeSubtrees(regionCount), workers.size(), treeNodeIds, 0);
+        int[] workerBySubtree = placement.placeSubtrees(regionCount);
+        // A shard lists its subtrees in the tree's own order.
+        int[] storedNodeIds = tree.getSubtreeNodeIds();
+        RowGroups groups = RowGroups.sort(
+                Arrays.stream(storedNodeIds)
+                        .map(treeNodeId -> workerBySubtree[subtreeByNodeId[treeNodeId]])
+                        .toArray(),
+                workers.size(),
+                storedNodeIds,
+                0);
         List<int[]> shards = new ArrayList<>();
         List<String> builders = new ArrayList<>();
         for (int worker = 0; worker < workers.size(); worker++) {
