@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
@@ -60,8 +61,9 @@ class ShortCommitTest {
         scripted.runScenario(() -> {
             scripted.importer.uploadDistinctRows(RowFileScenario.ROW_COUNT);
             cluster.getNetwork().delayCalls(LEAF_WORKER::equals, "manifest.piece", Duration.ofSeconds(10));
-            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+            BuildStatus build = scripted.builds.awaitBuild(scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER));
 
+            assertThat(build.phaseSeconds().get("commit")).isLessThan(10);
             assertThat(hasManifest(LEAF_WORKER)).isFalse();
             assertThat(getManifest().replicas()).hasSize(3).allMatch(this::hasManifest);
             assertThat(scenario.getIndexBlob(0).replicas()).hasSize(3);
