@@ -28,11 +28,14 @@ import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Commits the finished shards of one build as a version, once each file has loaded on enough replicas. */
 public final class VersionPublisher implements AutoCloseable {
-    private final NodeContext node;
+    private static final Logger LOG = LoggerFactory.getLogger(VersionPublisher.class);
 
+    private final NodeContext node;
     private final BlobReplicator replicator;
     private final BlobTransfer transfer;
     private final VersionLoader versionLoader;
@@ -52,7 +55,6 @@ public final class VersionPublisher implements AutoCloseable {
             BuildKey key,
             FinishedShards shards) {
         this.node = node;
-
         this.replicator = replicator;
         this.transfer = transfer;
         this.versionLoader = versionLoader;
@@ -123,6 +125,11 @@ public final class VersionPublisher implements AutoCloseable {
         if (!deficientShards.isEmpty()) {
             Set<String> failedNodes = new HashSet<>(node.getCatalog().members().keySet());
             failedNodes.removeAll(confirmations.blobNamesByNode().keySet());
+            LOG.info(
+                    "Build {} restores replicas of {} index files before its commit. Workers without a reply: {}",
+                    key.id(),
+                    deficientShards.size(),
+                    catalog.listWorkers().stream().filter(failedNodes::contains).toList());
             deficientShards.forEach(blob -> shards.startRestoration(blob, failedNodes));
             return false;
         }
