@@ -26,7 +26,7 @@ final class TaskQueues {
     private static final int PRIOR_TASK_COUNT = 2;
 
     /** A laggard would end after this multiple of the median end, and over {@link #MIN_LAGGARD_DELAY} after it. */
-    private static final double LAGGARD_END_RATIO = 1.3;
+    private static final double LAGGARD_END_RATIO = 1.4;
 
     private static final Duration MIN_LAGGARD_DELAY = Duration.ofSeconds(2);
 

@@ -4,11 +4,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * Weights each worker's share of a build by a moving average of its throughput in wall time, which includes its queries, its replicas and the time
- * that its host withholds. A new instance starts from the rows that the workers hold. See journal/speed-placement.md. Thread-safe.
+ * that its host withholds. See journal/speed-placement.md. Thread-safe.
  */
 public final class WorkerShares {
     /** A host's load lasts for minutes, so a longer measurement is no more reliable. */
@@ -17,20 +16,14 @@ public final class WorkerShares {
     /** The length of the moving average. */
     private static final double MAX_AVERAGED_SECONDS = 3 * MAX_SAMPLE_SECONDS;
 
-    /** The held rows count as a measurement of this length, so that a short one moves no rows. */
-    private static final double HELD_ROWS_SECONDS = 8;
-
-    /** Without measurements, the shares return from the held rows to even ones. */
-    private static final double HELD_ROWS_EXPONENT = 0.75;
-
-    /** A worker with fewer rows in relation to the median is new or has lost files, which says nothing about its speed. */
-    private static final double MIN_HELD_RATIO = 0.4;
+    /** The median throughput counts as a sample of this length. Two thirds of a deviation in one night are gone in the next. */
+    private static final double PRIOR_SECONDS = MAX_SAMPLE_SECONDS;
 
     /** A sample of the maximum length restarts the average if its logarithm differs by more. A shorter one must differ by more still. */
-    private static final double MAX_LOG_DEVIATION = 0.5;
+    private static final double MAX_LOG_DEVIATION = 0.8;
 
-    /** Every worker keeps some rows, so that its recovery is measured. */
-    private static final double MIN_WEIGHT = 0.2;
+    /** The lowest throughput in relation to the median that counts. Every worker keeps some rows, so that its recovery is measured. */
+    private static final double MIN_RATIO = 0.2;
 
     /** A worker may have this many shards more than the mean, within the following bounds of its load. */
     private static final double MAX_EXTRA_SHARD_COUNT = 2.4;
@@ -56,7 +49,7 @@ public final class WorkerShares {
                 .toArray());
         samplesByWorker.forEach((worker, sample) -> {
             if (sample.seconds > 0 && median > 0) {
-                double ratio = Math.max(MIN_WEIGHT, sample.work / sample.seconds / median);
+                double ratio = Math.max(MIN_RATIO, sample.work / sample.seconds / median);
                 averagesByWorker.merge(
                         worker,
                         new Average(Math.log(ratio), Math.min(sample.seconds, MAX_SAMPLE_SECONDS)),
@@ -67,27 +60,19 @@ public final class WorkerShares {
 
     /** Restarts the average of {@code worker}, which was too slow to get any work, at the minimum. */
     public synchronized void markSlow(String worker) {
-        averagesByWorker.put(worker, new Average(Math.log(MIN_WEIGHT), MAX_SAMPLE_SECONDS));
+        averagesByWorker.put(worker, new Average(Math.log(MIN_RATIO), MAX_SAMPLE_SECONDS));
     }
 
     /**
      * Returns the weights of {@code workers} for a {@link SubtreePlacement}. That of a median worker is about 1.
      *
-     * @param heldRowCounts the rows in each worker's row files
      * @param loadLimit see {@link #computeLoadLimit}
      */
-    public synchronized double[] computeWeights(List<String> workers, double[] heldRowCounts, double loadLimit) {
-        double medianRowCount = computePositiveMedian(heldRowCounts);
-        return IntStream.range(0, workers.size())
-                .mapToDouble(index -> {
-                    double heldRatio = medianRowCount > 0 ? heldRowCounts[index] / medianRowCount : 0;
-                    Average held = new Average(
-                            heldRatio < MIN_HELD_RATIO ? 0 : HELD_ROWS_EXPONENT * Math.log(heldRatio),
-                            HELD_ROWS_SECONDS);
-                    return held.merge(averagesByWorker.getOrDefault(workers.get(index), held)).logRatio;
-                })
-                .map(logRatio ->
-                        Math.clamp(Math.exp(logRatio), MIN_WEIGHT, loadLimit / SubtreePlacement.MAX_LOAD_FACTOR))
+    public synchronized double[] computeWeights(List<String> workers, double loadLimit) {
+        Average prior = new Average(0, PRIOR_SECONDS);
+        return workers.stream()
+                .mapToDouble(worker -> Math.exp(prior.merge(averagesByWorker.getOrDefault(worker, prior)).logRatio))
+                .map(weight -> Math.min(weight, loadLimit / SubtreePlacement.MAX_LOAD_FACTOR))
                 .toArray();
     }
 

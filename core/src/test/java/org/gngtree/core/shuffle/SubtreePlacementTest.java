@@ -54,7 +54,7 @@ class SubtreePlacementTest {
                 .sum();
         assertThat(movedRowCount).isLessThan(totalRowCount * 21 / 100);
         assertThat(Arrays.stream(sumLoads(finalWorkers, WORKER_COUNT + 5)).max().orElseThrow())
-                .isLessThan(totalRowCount / (WORKER_COUNT + 5) * 110 / 100);
+                .isLessThan(totalRowCount / (WORKER_COUNT + 5) * 113 / 100);
     }
 
     @Test

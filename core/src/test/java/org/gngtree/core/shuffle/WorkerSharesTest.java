@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 /** Only the speed of the first worker varies. */
 class WorkerSharesTest {
     private static final List<String> WORKERS = List.of("worker-0", "worker-1", "worker-2", "worker-3");
-    private static final double[] EVEN_ROW_COUNTS = {100, 100, 100, 100};
 
     private final WorkerShares shares = new WorkerShares();
 
@@ -20,7 +19,7 @@ class WorkerSharesTest {
             addSamples(0.7, 30);
         }
 
-        assertThat(computeWeight(EVEN_ROW_COUNTS)).isBetween(0.7, 0.75);
+        assertThat(computeWeight()).isBetween(0.75, 0.8);
     }
 
     @Test
@@ -30,14 +29,14 @@ class WorkerSharesTest {
         }
         addSamples(0.7, 30);
 
-        assertThat(computeWeight(EVEN_ROW_COUNTS)).isBetween(0.91, 0.95);
+        assertThat(computeWeight()).isBetween(0.92, 0.95);
     }
 
     @Test
     void shortMeasurementHardlyChangesTheWeight() {
         addSamples(0.3, 0.1);
 
-        assertThat(computeWeight(EVEN_ROW_COUNTS)).isBetween(0.98, 1.0);
+        assertThat(computeWeight()).isBetween(0.98, 1.0);
     }
 
     @Test
@@ -47,33 +46,27 @@ class WorkerSharesTest {
         }
 
         addSamples(1.0 / 3, 30);
-        assertThat(computeWeight(EVEN_ROW_COUNTS)).isBetween(0.33, 0.5);
+        assertThat(computeWeight()).isBetween(0.5, 0.6);
         addSamples(1, 30);
-        assertThat(computeWeight(EVEN_ROW_COUNTS)).isEqualTo(1);
+        assertThat(computeWeight()).isEqualTo(1);
     }
 
     @Test
-    void newLeaderStartsFromTheHeldRows() {
-        assertThat(computeWeight(new double[] {70, 100, 100, 100})).isBetween(0.7, 0.8);
-    }
-
-    @Test
-    void workerWithoutRowsGetsAnEvenShareUnlessItWasSlow() {
-        double[] heldRowCounts = {0, 100, 100, 100};
-        assertThat(computeWeight(heldRowCounts)).isEqualTo(1);
+    void workerWithoutSamplesGetsAnEvenShareUnlessItWasSlow() {
+        assertThat(computeWeight()).isEqualTo(1);
 
         shares.markSlow(WORKERS.getFirst());
 
-        assertThat(computeWeight(heldRowCounts)).isLessThan(0.4);
+        assertThat(computeWeight()).isLessThan(0.5);
     }
 
     @Test
     void workerWithManyShardsGetsAtMostATenthMoreRows() {
         addSamples(3, 30);
 
-        assertThat(shares.computeWeights(WORKERS, EVEN_ROW_COUNTS, WorkerShares.computeLoadLimit(8))[0])
+        assertThat(shares.computeWeights(WORKERS, WorkerShares.computeLoadLimit(8))[0])
                 .isBetween(1.2, 1.3);
-        assertThat(shares.computeWeights(WORKERS, EVEN_ROW_COUNTS, WorkerShares.computeLoadLimit(30))[0])
+        assertThat(shares.computeWeights(WORKERS, WorkerShares.computeLoadLimit(30))[0])
                 .isBetween(1.05, 1.1);
     }
 
@@ -84,7 +77,7 @@ class WorkerSharesTest {
         shares.addSamples(samples);
     }
 
-    private double computeWeight(double[] heldRowCounts) {
-        return shares.computeWeights(WORKERS, heldRowCounts, 1.3)[0];
+    private double computeWeight() {
+        return shares.computeWeights(WORKERS, 1.3)[0];
     }
 }
