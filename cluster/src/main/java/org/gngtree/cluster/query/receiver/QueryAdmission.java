@@ -179,7 +179,8 @@ final class QueryAdmission {
             countStart(isKnn);
             return null;
         }
-        long expectedWaitNanos = (waiters.size() + 1) * TARGET_LATENCY.toNanos() / limit;
+        // The overload window moves requests from the workers' queues to this one, and does not lower the rate.
+        long expectedWaitNanos = (waiters.size() + 1) * TARGET_LATENCY.toNanos() / Math.max(limit, computeMinLimit());
         if (backlogNanos > MAX_QUEUEING_DURATION.toNanos()
                 || cancellationCount >= computeMinLimit()
                 || expectedWaitNanos > maxWait.toNanos()
