@@ -105,7 +105,8 @@ final class ReplacementPolicy {
 
     /** Records the holders whose shards are predicted to end too late, and returns whether there is one. */
     synchronized boolean recordBacklogs(Function<Duration, List<String>> holdersByMinDelay) {
-        backloggedHolders = Set.copyOf(holdersByMinDelay.apply(MIN_DELAY.plusNanos(computeCostNanos())));
+        backloggedHolders = Set.copyOf(holdersByMinDelay.apply(
+                Duration.ofNanos(computeCostNanos() + Math.max(MIN_DELAY.toNanos(), WAIT_SPREAD * passNanos))));
         return !backloggedHolders.isEmpty();
     }
 
