@@ -16,19 +16,19 @@ import org.gngtree.core.shuffle.MoveCosts;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the live holders that delay the build, compared with the median holder, by more than a scan of the chunks would. The delay of a
- * holder that makes progress is predicted from that. The delay of a silent one is the time for which its callers have waited. See
- * journal/holder-replacement.md. Thread-safe.
+ * Selects the live holders that delay the build by more than chance and a scan of the chunks together, both measured on the median worker.
+ * The delay of a holder that makes progress is predicted from that. The delay of a silent one is the time for which its callers have
+ * waited. See journal/holder-replacement.md. Thread-safe.
  */
 final class ReplacementPolicy {
-    /** Added to the duration of a scan. It exceeds a connection timeout and the start of the retry. */
+    /** No shorter delay counts. It exceeds a connection timeout and the start of the retry. */
     static final Duration MIN_DELAY = Duration.ofSeconds(8);
 
     /** The duration of the phase {@code shards}, as a multiple of that of the pass. */
     private static final double SHARDS_DURATION_RATIO = 5;
 
-    /** A wait for a healthy holder can be this multiple of the usual one, or of the pass. */
-    private static final int WAIT_SPREAD = 4;
+    /** A healthy holder can cause a delay of this multiple of the median holder's pass, or of the wait for that holder. */
+    private static final int TOLERANCE_FACTOR = 4;
 
     /** A partition makes the calls to most holders fail, so the usual wait excuses a failing one for at most this long. */
     private static final Duration MAX_USUAL_FAILURE = Duration.ofSeconds(30);
@@ -85,8 +85,7 @@ final class ReplacementPolicy {
                 finished.stream().mapToDouble(HolderProgress::elapsedNanos), holderCount, Double.MAX_VALUE);
         double usualReadNanos =
                 computeMedian(finished.stream().mapToDouble(HolderProgress::readNanos), holderCount, Double.MAX_VALUE);
-        // The cores are idle from now on, and a scan reads as many rows as the pass. An earlier scan has slowed the
-        // unfinished holders.
+        // An earlier scan has slowed the unfinished holders.
         double usualNanos = (double) passNanos + scanNanos;
         Map<String, Double> delaysByHolder = new TreeMap<>();
         progressByHolder.forEach((holder, progress) -> {
@@ -97,8 +96,10 @@ final class ReplacementPolicy {
                 delaysByHolder.put(holder, passDelayNanos + shardDelayNanos);
             }
         });
-        // Once one holder justifies a scan, it costs no more to replace each that would delay the shards.
-        boolean isDue = delaysByHolder.values().stream().anyMatch(nanos -> nanos > usualNanos + MIN_DELAY.toNanos());
+        // The scan overlaps with the rest of the pass, on idle cores. It then also replaces each lesser cause of a
+        // delay.
+        boolean isDue = delaysByHolder.values().stream()
+                .anyMatch(nanos -> nanos > computeToleranceNanos(usualNanos, MIN_DELAY));
         backloggedHolders = isDue ? delaysByHolder.keySet() : Set.of();
         return isDue;
     }
@@ -106,7 +107,7 @@ final class ReplacementPolicy {
     /** Records the holders whose shards are predicted to end too late, and returns whether there is one. */
     synchronized boolean recordBacklogs(Function<Duration, List<String>> holdersByMinDelay) {
         backloggedHolders = Set.copyOf(holdersByMinDelay.apply(
-                Duration.ofNanos(computeCostNanos() + Math.max(MIN_DELAY.toNanos(), WAIT_SPREAD * passNanos))));
+                Duration.ofNanos(computeCostNanos() + (long) computeToleranceNanos(0, MIN_DELAY))));
         return !backloggedHolders.isEmpty();
     }
 
@@ -162,12 +163,16 @@ final class ReplacementPolicy {
         // connection timeout.
         long confirmedNanos =
                 isSlow ? delays.getFirst() : Math.max(delays.getFirst() / 2, delays.size() > 1 ? delays.get(1) : 0);
-        double excusedNanos =
-                Math.max(isSlow ? 0 : MIN_DELAY.toNanos(), WAIT_SPREAD * Math.max(usualNanos, (double) passNanos));
+        double toleranceNanos = computeToleranceNanos(usualNanos, isSlow ? Duration.ZERO : MIN_DELAY);
         if (waits.stream().anyMatch(ReportedWait::hasFailed)) {
-            excusedNanos = Math.min(excusedNanos, MAX_USUAL_FAILURE.toNanos());
+            toleranceNanos = Math.min(toleranceNanos, MAX_USUAL_FAILURE.toNanos());
         }
-        return confirmedNanos - excusedNanos > computeCostNanos();
+        return confirmedNanos - toleranceNanos > computeCostNanos();
+    }
+
+    /** Returns the delay that chance can cause. */
+    private double computeToleranceNanos(double usualNanos, Duration minimum) {
+        return Math.max((double) minimum.toNanos(), TOLERANCE_FACTOR * Math.max(usualNanos, (double) passNanos));
     }
 
     /** Describes the evidence against {@code holders} for the log. */

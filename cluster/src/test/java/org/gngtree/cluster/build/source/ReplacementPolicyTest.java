@@ -71,7 +71,7 @@ class ReplacementPolicyTest {
 
     /** The other holders have read their 80 slices in {@code passSeconds}. */
     @ParameterizedTest
-    @CsvSource({"6, 2, false", "6, 3, true", "3, 2.5, false", "3, 3, true", "1, 4, false"})
+    @CsvSource({"6, 2, false", "6, 3, true", "3, 2.4, false", "3, 2.6, true", "1, 3, false"})
     void passReplacesAHolderWithAThirdOfTheSpeedButNotWithHalf(int passSeconds, double slowdown, boolean isReplaced) {
         Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), passSeconds);
         long passNanos = toNanos(passSeconds);
