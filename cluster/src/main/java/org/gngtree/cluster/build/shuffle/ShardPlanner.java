@@ -46,7 +46,7 @@ public final class ShardPlanner {
     private static final int LOGGED_SHARE_COUNT = 8;
 
     /** A worker with a lower weight gets no standby replicas, which would take most of its time. */
-    private static final double MIN_STANDBY_WEIGHT = 0.6;
+    private static final double MIN_STANDBY_WEIGHT = 0.7;
 
     /** Beyond the first, at most one in this many workers is spared replicas for its weight, and as many as laggards, since each moved replica is copied whole. */
     private static final int WORKERS_PER_SPARED_WORKER = 10;
