@@ -54,7 +54,9 @@ class SpeedPlacementTest {
 
             scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
             assertThat(countStandbyReplicas()).isLessThan(meanShardCount / 2);
-            assertThat(listPlannedBuilders()).filteredOn(SLOW_WORKER::equals).hasSizeLessThan(meanShardCount * 3 / 4);
+            assertThat(listPlannedBuilders())
+                    .filteredOn(SLOW_WORKER::equals)
+                    .hasSizeLessThanOrEqualTo(meanShardCount * 3 / 4);
         });
     }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
@@ -20,6 +21,7 @@ import org.gngtree.cluster.build.train.UpperTreeGrower;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.ProgressReporter;
 import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildPhase;
@@ -35,12 +37,16 @@ import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.NodeOrder;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The steps of one build on one leader. {@link #advanceToCommit} may throw at any point and be called again; it then
  * continues from the results that it has. A new leader starts from the last checkpoint.
  */
 final class BuildRun implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BuildRun.class);
+
     private final BuildServices services;
     private final NodeContext node;
     private final Leadership leadership;
@@ -211,8 +217,24 @@ final class BuildRun implements AutoCloseable {
         });
         if (specs.size() == tasks.size()) {
             planner.recordThroughputs(plan, builders, dispatcher.getThroughputSamples());
+            logMoves(builders);
         }
         shards.awaitRestorations();
+    }
+
+    private void logMoves(List<String> plannedBuilders) {
+        List<Blob> indexes = shards.listBlobs();
+        if (indexes.size() == plannedBuilders.size()) {
+            LOG.info(
+                    "Build {} has moved {} of {} shards from their planned workers; {} replicas lack the previous index",
+                    job.key().id(),
+                    IntStream.range(0, indexes.size())
+                            .filter(index ->
+                                    !indexes.get(index).replicas().getFirst().equals(plannedBuilders.get(index)))
+                            .count(),
+                    indexes.size(),
+                    previousShards.countReplicasWithoutParent(indexes));
+        }
     }
 
     private void reportShardProgress(ShardPlan plan) {

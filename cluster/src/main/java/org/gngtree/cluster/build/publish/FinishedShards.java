@@ -72,7 +72,7 @@ public final class FinishedShards {
         return listBlobs().stream().map(blob -> blob.replicas().getFirst()).toList();
     }
 
-    List<Blob> listBlobs() {
+    public List<Blob> listBlobs() {
         return results.values().stream().map(ShardResult::blob).toList();
     }
 

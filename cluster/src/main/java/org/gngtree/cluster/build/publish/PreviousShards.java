@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
@@ -92,6 +93,19 @@ public final class PreviousShards {
         String indexName =
                 inheritance.version().getIndexName(inheritance.parents().get(shardIndex));
         return new ParentShard(entry, catalog.blobs().get(indexName), null);
+    }
+
+    /** Counts the replicas of {@code indexes}, which are in shard order, on workers that lack the parent's file. */
+    public long countReplicasWithoutParent(List<Blob> indexes) {
+        return IntStream.range(0, indexes.size())
+                .mapToLong(shardIndex -> {
+                    ParentShard parent = findParent(shardIndex);
+                    Blob base = parent == null ? null : parent.index();
+                    return indexes.get(shardIndex).replicas().stream()
+                            .filter(worker -> base == null || !base.replicas().contains(worker))
+                            .count();
+                })
+                .sum();
     }
 
     private Optional<Inheritance> findInheritance(Catalog catalog) {

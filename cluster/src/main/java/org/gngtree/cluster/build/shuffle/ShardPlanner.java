@@ -48,8 +48,8 @@ public final class ShardPlanner {
     /** A worker with a lower weight gets no standby replicas, which would take most of its time. */
     private static final double MIN_STANDBY_WEIGHT = 0.7;
 
-    /** Beyond the first, at most one in this many workers is spared replicas for its weight, and as many as laggards, since each moved replica is copied whole. */
-    private static final int WORKERS_PER_SPARED_WORKER = 10;
+    /** One in this many workers can be spared replicas for its weight, and as many as laggards. Each replica that one saves costs others nine times as much. */
+    private static final int WORKERS_PER_SPARED_WORKER = 20;
 
     private final NodeContext node;
     private final WorkerShares shares;
@@ -155,7 +155,7 @@ public final class ShardPlanner {
         recordExcludedWorkers();
         List<String> workers = node.peers().listTargetWorkers();
         double[] weights = computeWeights(workers);
-        int maxCount = Math.max(1, workers.size() / WORKERS_PER_SPARED_WORKER);
+        int maxCount = Math.ceilDiv(workers.size(), WORKERS_PER_SPARED_WORKER);
         List<String> slowWorkers = sortByWeight(weights)
                 .filter(index -> weights[index] < MIN_STANDBY_WEIGHT)
                 .limit(maxCount)
