@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
@@ -53,15 +54,15 @@ class ExtraSearchWorkTest {
         });
     }
 
-    /** No worker confirms the progress of its searches. Each step may replace two of them for free, and others from the saved budget. */
+    /** No worker confirms the progress of its searches. Each query may replace two of them for free, and others from the node's budget; each has several substitutes. */
     @Test
     void stallOfAllWorkersAddsFewCalls() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             countCalls(QueryPlan.FanOut.DIRECT, 50, QUERY_INTERVAL);
-            int usualCallCount = countCalls(QueryPlan.FanOut.DIRECT, 20, QUERY_INTERVAL);
+            int usualCallCount = countCallsOfFullQueries();
             setSearchSlowdown(10_000);
 
-            assertThat(countCalls(QueryPlan.FanOut.DIRECT, 20, QUERY_INTERVAL)).isLessThan(2 * usualCallCount);
+            assertThat(countCallsOfFullQueries()).isLessThan(usualCallCount * 5 / 2);
             setSearchSlowdown(1);
         });
     }
@@ -93,6 +94,17 @@ class ExtraSearchWorkTest {
             scripted.client.sleep(Duration.ofSeconds(30));
             assertThat(scenario.takeCallCount("query.ping")).isGreaterThanOrEqualTo(WORKER_COUNT);
         });
+    }
+
+    /** Sends ten queries for all rows at once. */
+    private int countCallsOfFullQueries() {
+        scenario.takeCallCount("query.search");
+        Stream.generate(() -> scripted.client.startTask(() -> scenario.requireAnswer(
+                        scripted.cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery())))
+                .limit(10)
+                .toList()
+                .forEach(CompletableFuture::join);
+        return scenario.takeCallCount("query.search");
     }
 
     private void setSearchSlowdown(int factor) {

@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Decides how many quarters of each worker's shards are searched on other replicas. A worker sheds one more quarter in each period of a run
- * of late ones, and takes one back after a long time without such a run, so its substitutes keep their indexes. A worker that counts as slow and has
+ * Decides how many quarters of each worker's shards are searched on other replicas. A worker sheds one more quarter in each late period while
+ * most recent ones were late, and takes one back after a long time without that, so its substitutes keep their indexes. A worker that counts as slow and has
  * late searches sheds all. See journal/search-shedding.md. Not thread-safe.
  */
 final class SearchShedding {
@@ -18,7 +18,7 @@ final class SearchShedding {
     /** A worker is late in a period if it has this multiple of the mean worker's reports, which no worker has in a general overload. */
     private static final int LATE_REPORT_FACTOR = 3;
 
-    /** The reports of a single pause span fewer periods. */
+    /** By this many the late periods must exceed the others. The reports of a single pause span fewer. */
     private static final int MIN_LATE_PERIOD_COUNT = 4;
 
     private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
@@ -94,8 +94,8 @@ final class SearchShedding {
 
         /** Returns the change of {@link #shedQuarterCount} that the last period calls for. */
         int computeStep(boolean isLate, boolean isSlow, long nanoTime) {
-            latePeriodCount = isLate ? latePeriodCount + 1 : 0;
-            if (isSlow || latePeriodCount >= MIN_LATE_PERIOD_COUNT) {
+            latePeriodCount = Math.clamp(latePeriodCount + (isLate ? 1 : -1), 0, MIN_LATE_PERIOD_COUNT);
+            if (isSlow || latePeriodCount == MIN_LATE_PERIOD_COUNT) {
                 recoveryStartNanoTime = nanoTime;
                 return isSlow ? QUARTER_COUNT : 1;
             }

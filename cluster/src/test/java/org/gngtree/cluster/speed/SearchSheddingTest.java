@@ -31,8 +31,16 @@ class SearchSheddingTest {
     void repeatedPausesMoveNoSearch() {
         for (int pause = 0; pause < 20; pause++) {
             assertThat(runPeriods(3, Set.of(WORKER))).isEmpty();
-            runPeriods(1, Set.of());
+            runPeriods(3, Set.of());
         }
+    }
+
+    @Test
+    void periodWithoutAReportDoesNotRestartTheCount() {
+        runPeriods(3, Set.of(WORKER));
+        runPeriods(1, Set.of());
+
+        assertThat(runPeriods(2, Set.of(WORKER))).isEqualTo(Map.of(WORKER, 1));
     }
 
     @Test
