@@ -12,7 +12,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 
 /**
- * Starts the scan for lost row files on all workers at once. A pull calls only some of them at a time, so scans on
+ * Starts the scan for row files that are lost after the pass on all workers at once. A pull calls only some of them at a time, so scans on
  * demand would run in several rounds.
  */
 final class ReplacementScanner {
@@ -28,7 +28,7 @@ final class ReplacementScanner {
         workspaces.registerHandler(START_SCAN, this::runLocalScan);
     }
 
-    /** The result completes once half of the workers have ended. A pull or the pass starts what a worker has missed, and hedges a late one. */
+    /** The result completes once half of the workers have ended. A pull starts what a worker has missed, and hedges a late one. */
     CompletableFuture<?> startScan(BuildJob job, int levelCount) {
         List<String> workers = node.peers().listAvailableWorkers();
         if (workers.isEmpty()) {

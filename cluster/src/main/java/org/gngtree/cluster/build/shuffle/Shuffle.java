@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.build.source.SourcePlanner;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.ReduceTree;
@@ -44,17 +45,24 @@ public final class Shuffle {
                 workspace.getStageState(Passes.class, () -> new Passes(new Memoizer<>())).results;
         PassKey key = new PassKey(levels.size(), job.sourceGeneration());
         results.removeKeys(other -> !other.equals(key));
-        return results.getValue(key, () -> {
-            startScan(job, levels.size(), planner);
+        return results.getValue(key, () -> runPass(workspace, job, levels.size(), planner));
+    }
+
+    /** The dispatcher of the chunk slices also runs the scan for the replacements, so that idle replicas relieve the peers of a lost worker. */
+    private RowAssignment runPass(Workspace workspace, BuildJob job, int levelCount, SourcePlanner planner) {
+        CompletableFuture<Boolean> scanEnd = new CompletableFuture<>();
+        planner.monitorScan(job.sourceGeneration(), () -> scanEnd);
+        try {
             if (workspace.getSources(job).listPartitionIndexes().isEmpty()) {
                 return RowAssignment.EMPTY;
             }
-            return sorter.reduceAll(
-                    workspace,
-                    job,
-                    levels.size(),
-                    () -> rowFileSorter.sortRowFiles(workspace, job, levels.size(), planner));
-        });
+            return sorter.reduceAll(workspace, job, levelCount, dispatch -> {
+                var _ = dispatch.whenComplete((_, _) -> scanEnd.complete(true));
+                rowFileSorter.sortRowFiles(workspace, job, levelCount, planner);
+            });
+        } finally {
+            scanEnd.complete(true);
+        }
     }
 
     /** Has the workers start to sort the replacements that the generation of {@code job} has added, and tells {@code planner} the end. */

@@ -14,7 +14,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
 
 /**
- * The leader's side of a pass: it has a {@link TaskDispatcher} run batches of whole chunk slices on the workers that have their files, and records
+ * The leader's side of a pass: it has a {@link TaskDispatcher} run batches of chunk slices on the workers that have their files, and records
  * the new owner of each that another replica has taken over. The results stay with the {@link PassRunner}s. See journal/one-dispatcher.md.
  */
 final class PassDispatcher {
@@ -79,7 +79,8 @@ final class PassDispatcher {
         Function<Integer, List<String>> replicaOrder = workspace.getOwners().loadReplicaOrder(job);
         Map<Holders, List<Integer>> groups = new LinkedHashMap<>();
         for (int index : sources.listPartitionIndexes()) {
-            List<String> replicas = sources.isWholeChunkSlice(index) ? replicaOrder.apply(index) : List.of();
+            List<String> replicas =
+                    sources.isClustered(index) ? List.of() : omitReplacedHolders(sources, replicaOrder.apply(index));
             if (!replicas.isEmpty()) {
                 groups.computeIfAbsent(
                                 new Holders(
@@ -100,6 +101,13 @@ final class PassDispatcher {
                 (holders, partitions) -> PartitionBatches.cutBatches(workspace, job, partitions, rowCount, maxTaskBytes)
                         .forEach(batch -> batches.add(new Batch(holders, batch))));
         return batches;
+    }
+
+    /** A replaced holder is often slow, so it takes over no batch. */
+    private static List<String> omitReplacedHolders(SourcePlan sources, List<String> replicas) {
+        return replicas.stream()
+                .filter(worker -> worker.equals(replicas.getFirst()) || !sources.isReplacedHolder(worker))
+                .toList();
     }
 
     /** The workers that can read a partition, of which {@code owner} is preferred. */

@@ -61,7 +61,9 @@ final class PassRunner<A, R> {
             }
         });
         for (List<Integer> batch : PartitionBatches.cutLocalBatches(node, workspace, job, List.copyOf(missing))) {
-            results.add(() -> computeBatch(workspace, new BatchRequest(job, arguments, batch), ""));
+            results.add(() -> task.prepareTask(
+                            workspace, job, task.getArgumentCodec().decoder().apply(arguments))
+                    .apply(batch));
         }
         ReduceTotal<R> total = new ReduceTotal<>(task);
         node.tasks().mapParallel(results, node.getTaskSlotCount(), result -> {

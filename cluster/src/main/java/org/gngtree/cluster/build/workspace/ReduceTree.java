@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import org.gngtree.cluster.runtime.Tasks;
  * receives more than {@code reduceFanOut} of them. A failed or slow inner node is replaced by one of its descendants.
  */
 public final class ReduceTree<A, R> {
+    private static final String COLLECT_SPAN = "Collect results";
     private static final int AGGREGATOR_CANDIDATE_COUNT = 2;
 
     /** The call for a worker's chunks may be waiting for their scan after a loss of row files, which takes about this long on one core. */
@@ -54,21 +56,21 @@ public final class ReduceTree<A, R> {
 
     /** Returns the merged result of all partitions, of which there must be at least one, and records their new owners. */
     public R reduceAll(Workspace workspace, BuildJob job, A arguments) {
-        return reduceAll(workspace, job, arguments, () -> {});
+        return reduceAll(workspace, job, arguments, _ -> {});
     }
 
-    /** Like {@link #reduceAll(Workspace, BuildJob, Object)}. {@code rowFilePass} runs beside the dispatcher, and ends before the collection. */
-    public R reduceAll(Workspace workspace, BuildJob job, A arguments, Runnable rowFilePass) {
+    /** Like {@link #reduceAll(Workspace, BuildJob, Object)}. {@code rowFilePass} receives the running dispatch, and returns before the collection. */
+    public R reduceAll(Workspace workspace, BuildJob job, A arguments, Consumer<CompletableFuture<?>> rowFilePass) {
         byte[] encodedArguments = task.getArgumentCodec().encoder().apply(arguments);
         CompletableFuture<Boolean> dispatch = node.tasks().forkTask(() -> {
             dispatcher.dispatchBatches(workspace, workspace.getOwners().attachMoves(job), encodedArguments);
             return true;
         });
-        rowFilePass.run();
+        rowFilePass.accept(dispatch);
         Tasks.joinUnwrapped(dispatch);
         return recorder.recordSpan(
                 job.key().id(),
-                "Collect results",
+                COLLECT_SPAN,
                 () -> reduceRemotely(
                         workspace,
                         workspace.getOwners().attachMoves(job),
@@ -82,7 +84,11 @@ public final class ReduceTree<A, R> {
         task.fetchValues(workspace.getValues(), request.job(), arguments);
         return request.height() > 0
                 ? reduceRemotely(workspace, request.job(), request.arguments(), request.partitions(), request.height())
-                : passRunner.collectResults(workspace, request.job(), request.arguments(), request.partitions());
+                : recorder.recordSpan(
+                        request.getOwnerId(),
+                        COLLECT_SPAN,
+                        () -> passRunner.collectResults(
+                                workspace, request.job(), request.arguments(), request.partitions()));
     }
 
     private R reduceRemotely(
