@@ -9,6 +9,9 @@ import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
 final class BlockFilter {
     private static final ScanKernels KERNELS = ScanKernels.SELECTED;
 
+    /** With vectors below 512 bits, the lookups of one block fill the processor's reorder buffer, so its cache misses overlap with no others. */
+    private static final boolean PREFETCHES_NIBBLES = SLICE_ROW_COUNT < CodeSegment.BLOCK_ROW_COUNT;
+
     /** While the nibbles do not pay, they are tested on one in this many vectors of blocks. */
     private static final int SAMPLE_INTERVAL = 16;
 
@@ -19,6 +22,9 @@ final class BlockFilter {
     private int nibbleBalance;
 
     private int skippedCount;
+
+    /** Keeps the JIT compiler from eliminating the reads of {@link NibblePlanes#prefetchCoarse}. */
+    int prefetchSink;
 
     /**
      * Clears the bits of {@code blockMask} whose blocks have no row that passes {@code filter}, and returns how many blocks passed by their boxes.
@@ -50,11 +56,15 @@ final class BlockFilter {
         return passedCount;
     }
 
-    private static long scanNibbles(CodeSegment segment, TableFilter filter, int firstBlock, long blocks) {
+    private long scanNibbles(CodeSegment segment, TableFilter filter, int firstBlock, long blocks) {
         NibblePlanes planes = segment.getColumnStore().planes();
-        return (blocks == 0 || planes == null)
-                ? blocks
-                : KERNELS.scanNibbles(
-                        planes.coarse(), firstBlock, blocks, filter.getNibbleTables(), filter.getThreshold());
+        if (blocks == 0 || planes == null) {
+            return blocks;
+        }
+        if (PREFETCHES_NIBBLES) {
+            prefetchSink = planes.prefetchCoarse(firstBlock, blocks);
+        }
+        return KERNELS.scanNibbles(
+                planes.coarse(), firstBlock, blocks, filter.getNibbleTables(), filter.getThreshold());
     }
 }

@@ -25,6 +25,19 @@ record NibblePlanes(byte[] coarse, byte[] fine) {
         return planes;
     }
 
+    /** Reads each cache line of the mask {@code blocks}, counted from {@code firstBlock}, so that their misses overlap, and returns a sum of bytes. */
+    int prefetchCoarse(int firstBlock, long blocks) {
+        int sum = 0;
+        for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
+            int offset = (firstBlock + Long.numberOfTrailingZeros(remaining)) * BLOCK_SIZE;
+            for (int column = 0; column < BLOCK_SIZE; column += CodeSegment.BLOCK_ROW_COUNT) {
+                sum += coarse[offset + column];
+            }
+            sum += coarse[offset + BLOCK_SIZE - 1];
+        }
+        return sum;
+    }
+
     /** Returns the argument of {@link #splitColumns}. */
     byte[] joinColumns() {
         byte[] columns = new byte[2 * coarse.length];
