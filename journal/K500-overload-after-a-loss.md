@@ -58,8 +58,15 @@ The index has one more byte per row, and takes about 1.3 s more per 10M rows to 
 
 - One of two nights with two workers dead still collapsed, behind a slow worker.
 - On an older index, a two-axis box over 20M lost rows can exceed the timeout of 30 s. Its client's retry then repeats the work, though within the same bound.
-- A relay does not cancel its lost hedges, because a cancellation would end all calls of the request on that worker.
 - Searches that wait for their round hold their memory, so a flood of such boxes could fill a pool (by reading; not tested).
 
 **Tests.** The three of `LargeMeasurementTest` fail without the bound: 480,000 remote rows instead of 160,000, 960,000 in flight instead of at most 49,152, and a lost hedge that goes on.
-`StandbyFilterTest` bounds a substitute's remote rows per box. The expected failure above remains, since a substitute still reads chunks.
+`StandbyFilterTest` bounds a substitute's remote rows per box.
+
+## A substitute's row files
+
+A substitute now refills a row file after it has been the first live replica for 90 s, instead of after the repair and 30 s more. It does not while a build runs, which the random reads would slow down, and which usually replaces the version.
+Thirty seconds, as for a first replica, would refill all files of a machine that only reboots. The cost is that of the later refill: 10M remote rows per lost worker of that size. If the worker returns, the copies stay until their version is retired.
+The effect of the refill on the queries' latency was not measured.
+
+Both tests of a loss in `SubstituteCostTest` fail without it. The second shows that a rebuild reads each row once when two workers have the same row file.

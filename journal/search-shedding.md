@@ -1,0 +1,46 @@
+# Shedding the searches of a slow worker
+
+**Problem.** Almost every query needs every slow worker ([K750](K750-slow-workers.md)). Only a worker that had failed a probe of its disk or link, or lost races of a build, could lose its searches. One with a slow
+processor confirms the progress of each search, so it kept them all. Its callers' hedges and diversions came and went within a second, on replicas that had to load the index each time.
+
+## The rule
+
+A caller reports a worker whose kNN search needs a progress check, after at least 300 ms and twice the caller's median, or is refused. Overdue and lost searches of any type count as before. The leader evaluates the reports once per heartbeat interval.
+
+| Rule | Reason |
+|---|---|
+| A worker is late in a period if it has three times the mean worker's reports | In a general overload, moving searches only adds work |
+| Once its late periods exceed the others by four, each further one sheds a quarter of its shards | The reports of one pause span up to three periods |
+| A quarter returns after 30 s without that, and the quarters are fixed by the index's name | The substitutes know their shards from the heartbeat reply, and keep those indexes as serving ones |
+| All workers together shed the shards of a tenth of the workers at most, or of one | A substitute's search costs more |
+| A worker that counts as slow and is late sheds all at once | As in 0.5.0 |
+
+A worker that sheds anything is also the last choice as a relay and for measurements. Below feature level 2 the heartbeat reply has no quarters, so a worker keeps its searches until it has reached all four.
+
+The class has five numeric constants, and `SlowSearchNodes` had two. The thresholds of `Scatter` and `HedgePolicy` remain, so **this work did not reduce their number.**
+
+## Results
+
+Simulated: 30 workers, relays, 10 kNN queries a second, and two workers whose search steps take 0.3 s. The p99 of the 200 queries from 10 to 30 s after the slowdown, in ms, on five seeds:
+
+| Program | p99 |
+|---|---|
+| Before | 2,161, 1,095, 2,612, 1,021, 1,293 |
+| Four *consecutive* late periods | 618, 983, 640, 804, 1,042 |
+| **Late periods minus the others** | 37, 647, 34, 513, 650 |
+
+The first version was slow because few queries leave periods without a report, each of which restarted the count. The later programs also place subtrees differently, and have [K751's fix](K751-hedge-feedback.md).
+With two blocked workers, the p99 of the first 10 s was 500 to 991 ms before and **501 to 2,337 now,** and that of the next 20 s 472 to 2,338 before and 33 to 502 now.
+
+On 66 separate workers with 5M rows each, of which four had a third of their core, a night's p99 was 1.05 s against 1.94 s with 0.5.0 (measured once each). The leader shed nothing there, because those workers still answered
+within 300 ms. So that gain is due to other changes, and **that run says nothing about shedding.**
+
+## Options not built
+
+| Option | Why not |
+|---|---|
+| Shares in proportion to the speed that a build measures | It moves searches that are in time to replicas without row files, and knows nothing between builds |
+| Each caller divides its calls by their latency | Hundreds of callers would disagree, so every replica would need every index |
+| All shards or none | It moves four times as many shards for a worker that is only a little too slow |
+
+**Tests.** `SearchSheddingTest` has the rules. `ExtraSearchWorkTest.workerWithASlowProcessorShedsItsSearchesAndAddsFewCalls` allows 10% more searches and no further index load; without shedding, the worker still gets all its calls.
