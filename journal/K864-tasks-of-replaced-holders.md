@@ -15,3 +15,5 @@ A first attempt changed only the delay of the duplicates, and left 7 of 20 seeds
 The order of the duplicates was meant to cure it, when another seed waited that long for its last shard, but the rate stayed the same. Each pull also still waits about 13 s for the replaced stragglers.
 
 **Test.** `SuccessiveLossesTest.threeStragglersAfterALossCostUnderTwoMinutes`, unchanged.
+
+**Later.** A live replaced holder now [gets no task at all](speed-placement.md), which replaces the order of the duplicates. Both cases of the test then passed on 20 of 20 seeds. That fits a duplicate on a straggler as the cause, but does not prove it.

@@ -12,6 +12,8 @@ files already hold the rows, clustered, and with stable training most subtrees g
 A hard limit in step 1 was my first plan. One subtree can be an eighth of a share, so a worker at 1.04 would evict one, put another worker at 1.10, and get it back in
 the next night. A move must therefore reduce the total excess by a tenth of the rows that it moves, and an unchanged input moves nothing.
 
+[A later entry](speed-placement.md) replaces the following rules of speed and stealing.
+
 **Speed.** A worker's share is the fourth root of the rate at which it read in this build's pass, times the rows that it holds to the power of 3/4, both
 relative to the median, between 0.5 and 1.2. That is a moving average of its speed, which needs no stored state.
 

@@ -1,0 +1,62 @@
+# Placing by speed, and moving work only when that pays
+
+**Problem.** In a night at [2 billion rows](time-table-0.5.0.md), workers built 4 to 16 shards each, 14 to 18% of the rows moved, more each night, and the last worker ended 8 to 14 s after 90%.
+Any idle worker stole a shard. Each stolen shard splits a region, whose rows then leak to its siblings on other workers in every later night, and whose queries call one more worker.
+
+## What the machines do
+
+Measured on 66 one-core machines with 5M rows each, from the spans of ten nights. A worker's throughput is its shards, corrected for the bytes that it sent and received, divided by its time.
+
+| | |
+|---|---|
+| Deviation of the logarithm within a night | 0.19 to 0.31 |
+| Correlation between consecutive nights, and between others | 0.2 to 0.55, and about 0.2 |
+| Correlation between a night's pass and its time per shard, two nights | 0.39, 0.50 |
+| Workers below 0.75 of the median over all ten nights | 5 of 66 |
+
+**Most slowness lasts one or two nights,** so no placement removes the tail. A worker at half the speed is relieved in one of two ways, and both cost others about nine times what it saves (calculated, at 24 ns per byte):
+
+| One shard of 430,000 rows | Saves the slow worker, core seconds | Costs others |
+|---|--:|--:|
+| Another worker builds it | 0.4 | 3.5 |
+| Its replica goes to another copyset | 0.1 | 0.9 |
+
+Both therefore pay only for the few workers that set the end.
+
+## Design
+
+1. **Shares.** The leader keeps a moving average of each worker's throughput in wall time, from the passes and the phases `shards`. Each sample counts by its duration, and the median counts as one further night.
+   A factor of 2.2 restarts the average. It lives in memory: a new leader starts from even shares, and moves a few percent of the rows once.
+2. **Loads are costs.** A received row counts twice. A new worker thus fills over several nights instead of being the last in the first.
+3. **A tolerance.** A worker sheds rows only above 1.13 times its share, and then down to 1.03. Subtrees go to a worker that has an adjacent one, so they leave in runs.
+4. **Stealing.** A shard leaves the holder of its rows only if the holder would end after the median worker, and after the thief with the import, even if all its running tasks ended now. Tasks end in bursts of three, so any less optimistic estimate steals by chance.
+5. **Replicas.** Each request names the *laggards*, the latest 5% of the workers if they would end after 1.4 times the median, and as many with a share below 0.7. The builder picks another of its four copysets, which its later shards keep. This needs feature level 2.
+6. A live holder whose row files are replaced builds no shard, and has under half a share in the next night.
+
+## Simulated
+
+The real dispatcher, `SubtreePlacement`, `WorkerShares` and copysets ran against a model of shared processors, with lasting and nightly differences in speed. It is not part of the project. It reproduced the growth of the moved rows, from 13.3 to 15.5% in five nights,
+but its tails are longer than real ones. Means of four nights on six seeds and 400 workers, or 20 seeds and 66:
+
+| | 400: `shards`, s | Moved rows, % | Runs of subtrees per worker | 66, recalibrated: `shards`, s | Moved rows, % | Whole replicas, % |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 43.0 | 14.0 | 6.5 | 44.5 | 15.0 | 9.9 |
+| 1 to 4 | 42.4 | 10.4 | 2.8 | 45.3 | 12.5 | 7.5 |
+| 1 to 5, laggards from 1.3 and up to 10% | 35.1 | 9.2 | 2.4 | 40.4 | 11.5 | 14.0 |
+| The same up to 5% | | | | 41.1 | 11.9 | 11.4 |
+
+With a fifteenth of 400 workers at a third of their speed from one night on, that night took 104 s before, 88 with 1 to 4, and 77 with 5. A first build took 60.5, 58.4 and 56.6 s.
+On 200 workers, the runs per worker were 3.1, without the tolerance 3.8, and without the preference for adjacent subtrees 5.3. Neither changed the time.
+
+## What failed
+
+- **Wrong guess: better placement shortens the tail.** Changes 1 to 4 move a quarter fewer rows, and leave the time as it was. Only the replicas shortened it.
+- **A planner of copysets on the leader,** which gave each worker replicas in proportion to its share, was built and removed. Beside the laggards it gained nothing, and 5% with very slow workers.
+- **Stealing only by the standbys of a shard's parent,** which can send patches, gained nothing: the late holder is in that copyset, so the thief picks another.
+- **Preferring near workers** as thieves or receivers saved 1 to 2% of a query's calls in the model. Not kept.
+- **Trusting the last night.** The first average started from the held rows, and restarted at a factor of 1.65. Workers that had been slow for one night then had 4 shards, and ended after 10 of 37 s.
+- **Laggards from 1.3, up to 10%.** On the real machines, replication rose from 29-35 to 38-43 bytes per row, which costs every core about 1.3 s. That fits a list that chance kept full.
+
+**Thresholds.** Removed: two exponents and bounds of the held rows, the maximum weight, the minimum measured duration and the cost of an export in the dispatcher. Added: four of the average, the tolerance, two costs of a move, two of a laggard and two of the spared workers.
+
+**Tests.** `SpeedPlacementTest` counts stolen shards and replicas in the simulation. `TaskQueuesTest`, `SubtreePlacementTest` and `WorkerSharesTest` cover the rules.
