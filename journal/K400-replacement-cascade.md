@@ -32,6 +32,8 @@ A night with a print every 4 s had begun the same sequence when it was stopped a
 
 ## The leader decides
 
+[One rule](holder-replacement.md) has since replaced the thresholds of this section.
+
 A `SourceCall` retries a call for row files until it succeeds or they are replaced, and reports its delay to the leader. A call for chunks is tried three times after
 connection timeouts, because its substitutes would sort the chunks again. The *scan time* is estimated from the input, at 128 MB/s per core: 20 s for 10M rows.
 

@@ -14,6 +14,8 @@ In one run a holder's predicted end fell from 3.6 to 2.2 times the elapsed time 
 
 **Fix.** A backlog must also exceed 3.5 divided by the square root of the tasks that the median holder has finished: 1.2 for eight tasks, and the former limit from 49 on. The factor was chosen from these figures.
 
+[One rule](holder-replacement.md) has since replaced this factor.
+
 **Cost.** With 16 shards per worker, a holder is replaced for its backlog only if it is about 2.4 times as slow as the median one, instead of 1.75 times (calculated).
 
 **Tests.** `BusyHolderTest` failed this way on 2 of 20 seeds, and now on none of 30. `SuccessiveLossesTest` still sees the slow holder replaced on 12 of 12.

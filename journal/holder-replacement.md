@@ -1,0 +1,64 @@
+# When a holder's rows come from a scan
+
+**Problem.** Only its holder can read a row file, so a slow one delays both barriers. The one relief is a scan of all chunks. The [rules of 0.5.0](K400-replacement-cascade.md#the-leader-decides)
+started it too late for a slow worker ([K750](K750-slow-workers.md)), and for healthy ones too ([K753](K753-replacements-without-a-fault.md)). They judged a holder by the age of calls,
+against a fixed estimate of the scan, which also served as the timer between scans.
+
+## The rule
+
+A live holder is replaced if it delays the build by more than *chance* plus a scan. Chance is four times the median holder's pass, or the wait for the median holder, and at least 8 s.
+A scan takes as long as the last one, and at least the estimate. Down holders and unreadable files are replaced at once, as before.
+
+| Situation | The delay | Judged |
+|---|---|---|
+| The pass | The rest of its pass, and the time by which sending all its rows would outlast `shards`. Both follow from its median slice. The scan is free, since the cores are idle | Once half of the holders have finished |
+| `shards` | The time for its running tasks and the export of its queued ones. It must also exceed the elapsed time | Once the median holder has finished |
+| Silence | The time since it last delivered to two callers, or half of that for one. A slow mark drops the 8 s and the second caller | Always |
+
+In the pass this comes to 2.5 times the median holder's duration. A scan that is due also replaces every holder above 1.7 times, where its exports would delay `shards`.
+One scan runs at a time. It ends with the dispatch of its batches in the pass, and afterwards with the replies of half of the workers.
+
+**Thresholds.** Removed: `HOLDERS_PER_OUTLIER`, `OUTLIER_FACTOR`, `OUTLIER_MARGIN`, `MIN_RECENT_DURATION`, `MAX_LATE_DELAY`, `LATE_END_RATIO`, `MIN_FINISHED_TASK_COUNT`, `RELIEVED_FRACTION`,
+`MAX_BACKLOG_MEDIAN_END`, `BACKLOG_ERROR_FACTOR`, `MIN_BACKLOG`, `WORKERS_PER_BACKLOGGED_HOLDER`, a second `EXPORT_COST`, the factor 1.5 on the scan, and the two timers after one.
+Added: `TOLERANCE_FACTOR` and `SHARDS_DURATION_RATIO`. `MIN_DELAY`, the 4 s of observation, the 30 s for failing calls and the expiry of reports remain.
+
+## Measurements
+
+66 one-core workers with 5M `manifold` rows each and 50 queries a second, of which four workers had a third of their core. Each figure is one night, measured, and **the columns differ in other changes and in the slow workers.**
+
+| | 0.5.0 | The pass's rule, with a scan by each slice's owner |
+|---|--:|--:|
+| Until the first replacement, s after the start of the pass | 43, of one of the four | 5.5, of all four and one more |
+| `partition`, s | 53.1 | 17.7 |
+| The night, s; without a fault | 122; 54 | 69; 48 |
+
+A third of the core left such a worker's build 8% of it, against 65%, because its queries and messages do not shrink.
+
+## Wrong guesses
+
+- **Each owner scans its slices in one call.** That saved the leader 5,600 calls at 400 workers. But a worker has only four peers for its chunks, and the peers of the replaced ones got up to 46 batches instead of 14.
+  They ended 7 s after the median worker. The pass dispatches the scan again, so that idle replicas take over. A scan after the pass still has this tail, until its pulls are hedged.
+- **Extrapolating a holder's finished share.** A pause of 3 s at the start of a pass of 4 s would look like a quarter of the speed (calculated). The median slice ignores it.
+- **A slow mark as proof.** Three lost races in the training marked an equal worker by chance, and the first wait of 250 ms replaced it. `RebuildWorkTest` failed on four of four seeds. The tolerance now applies to it too.
+- **Counting a holder's running shards as finished,** as the stealing does. A holder ten times as slow ended after 25 s against 4.5, and its predicted backlog never exceeded 4 s (simulated).
+- **Replacing only the holder that justifies the scan.** The second of two slow holders then caused a second scan, on one of two seeds.
+- **A backlog of 8 s plus the scan.** A healthy holder was replaced in the 17th rebuild of `RebuildWorkTest`, whose pass takes 23 s. All three situations now share the tolerance.
+
+## A new leader
+
+It keeps the pass and the shards that live workers have finished. But it had each of their indexes replicated again, to another copyset. A worker now repeats its last reply, and the leader restores only
+the lost replicas. With the leader and 2 of 12 workers lost halfway, live workers wrote 335 to 359 index files for 107 to 112 shards (four seeds), instead of 396 and 408 (two seeds; simulated).
+The finished shards of the lost workers are built again, which also gives them row files. No shard starts until the scan has ended.
+
+## Options that were not built
+
+All figures are calculated for 5M rows per worker, from 17 ns per byte sent and the profiles of the nights above.
+
+| Option | Cost in every night | Gain |
+|---|---|---|
+| A second copy of each row file, sent whole | 22 s of core time, and 1.3 GB of disk per version | In a night with a fault, the scan: 2.7 s of core time and 5 s of waiting (measured). In every night, at most the pass's tail of 2 to 4 s |
+| The same as a patch | 2.2 s to send a tenth of the rows, about 1.5 s to read the base and write the copy, 2.6 GB of disk traffic, and the same space | The same. A helper's rows would then have to be sent to their builder, or it would have to build them |
+| Reading the lost rows by id | None | [No gain](row-file-sources.md#recomputing-lost-rows-routing-against-ids) in core time for one worker of 400, and four times the time for 5% |
+| Scanning for a down holder during the training | None | At most the 3 to 6 s of `scan` and `train`. Its row files are refilled after 90 s, so few nights start without them |
+
+A second copy costs each night more than it saves the rare one with a fault.
