@@ -23,7 +23,7 @@ final class BlockFilter {
 
     private int skippedCount;
 
-    /** Keeps the JIT compiler from eliminating the reads of {@link NibblePlanes#prefetchCoarse}. */
+    /** Keeps the JIT compiler from eliminating the reads that prefetch. */
     int prefetchSink;
 
     /**
@@ -32,6 +32,9 @@ final class BlockFilter {
      * @param usesNibbles saves memory traffic, which is of no use if other probes load the blocks anyway
      */
     int filterBlocks(CodeSegment segment, TableFilter filter, long[] blockMask, boolean usesNibbles) {
+        if (usesNibbles) {
+            prefetchBoxes(segment.boxes);
+        }
         int passedCount = 0;
         for (int firstBlock = 0; firstBlock < segment.blockCount; firstBlock += SLICE_ROW_COUNT) {
             int shift = firstBlock % Long.SIZE;
@@ -54,6 +57,14 @@ final class BlockFilter {
             }
         }
         return passedCount;
+    }
+
+    private void prefetchBoxes(byte[] boxes) {
+        int sum = 0;
+        for (int index = 0; index < boxes.length; index += TileReader.CACHE_LINE_SIZE) {
+            sum += boxes[index];
+        }
+        prefetchSink = sum;
     }
 
     private long scanNibbles(CodeSegment segment, TableFilter filter, int firstBlock, long blocks) {

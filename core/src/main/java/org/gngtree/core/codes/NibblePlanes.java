@@ -29,11 +29,20 @@ record NibblePlanes(byte[] coarse, byte[] fine) {
     int prefetchCoarse(int firstBlock, long blocks) {
         int sum = 0;
         for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
-            int offset = (firstBlock + Long.numberOfTrailingZeros(remaining)) * BLOCK_SIZE;
-            for (int column = 0; column < BLOCK_SIZE; column += CodeSegment.BLOCK_ROW_COUNT) {
-                sum += coarse[offset + column];
-            }
-            sum += coarse[offset + BLOCK_SIZE - 1];
+            sum += prefetchBlock(coarse, firstBlock + Long.numberOfTrailingZeros(remaining));
+        }
+        return sum;
+    }
+
+    /** Like {@link #prefetchCoarse}, for both planes of one block. */
+    int prefetchPlanes(int block) {
+        return prefetchBlock(coarse, block) + prefetchBlock(fine, block);
+    }
+
+    private static int prefetchBlock(byte[] plane, int block) {
+        int sum = plane[block * BLOCK_SIZE + BLOCK_SIZE - 1];
+        for (int column = 0; column < BLOCK_SIZE; column += CodeSegment.BLOCK_ROW_COUNT) {
+            sum += plane[block * BLOCK_SIZE + column];
         }
         return sum;
     }

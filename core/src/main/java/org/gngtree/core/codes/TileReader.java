@@ -28,7 +28,7 @@ final class TileReader implements AutoCloseable {
     static final int TILE_ROW_COUNT = TILE_BLOCK_COUNT * BLOCK_ROW_COUNT;
 
     static final int STAGE_SIZE = TILE_BLOCK_COUNT * FULL_BLOCK_SIZE;
-    private static final int CACHE_LINE_SIZE = 64;
+    static final int CACHE_LINE_SIZE = 64;
 
     /** From this many rows on, decoding the whole block is faster. */
     private static final int MIN_DECODING_ROW_COUNT = 12;
@@ -147,6 +147,7 @@ final class TileReader implements AutoCloseable {
                 && !CodeSegment.isPacked(stage)
                 && getSegment().getColumnStore() instanceof ColumnStore.OnHeap heap) {
             int blockSize = getSegment().getBlockSize(stage);
+            prefetchBlocks(heap.columns()[stage], blockSize, slices);
             return ScanKernels.SELECTED.scanColumns(
                     heap.columns()[stage], firstBlock * blockSize, blockSize, buffer, tables, shift, slices);
         }
@@ -169,6 +170,9 @@ final class TileReader implements AutoCloseable {
         }
         if (!isPacked && stage > 0 && store instanceof ColumnStore.OnHeap heap) {
             prefetchBlocks(heap.columns()[stage], getSegment().getBlockSize(stage), slices & ~loadedSlices[stage]);
+        }
+        if (stage == 0 && !isShared && store.planes() instanceof NibblePlanes planes) {
+            prefetchPlanes(planes, slices & ~loadedSlices[stage]);
         }
         for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
             int block = Long.numberOfTrailingZeros(missing) / BLOCK_SLICE_COUNT;
@@ -193,6 +197,16 @@ final class TileReader implements AutoCloseable {
             for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
                 sum += columns[offset + column * BLOCK_ROW_COUNT];
             }
+        }
+        prefetchSink = sum;
+    }
+
+    private void prefetchPlanes(NibblePlanes planes, long slices) {
+        int sum = 0;
+        for (long remaining = slices; remaining != 0; ) {
+            int block = Long.numberOfTrailingZeros(remaining) / BLOCK_SLICE_COUNT;
+            remaining &= ~getSlicesOfBlock(block);
+            sum += planes.prefetchPlanes(firstBlock + block);
         }
         prefetchSink = sum;
     }
