@@ -21,6 +21,9 @@ The aim came from a roofline with AVX-512. A loop of nothing but 256-bit fused m
 Those 2,330 take 650 ns in the cluster. In the rest of a shard's tree and files, no method has more than 50 ns: it is passes over memory, three row hashes, checksums and the disk's system calls.
 So only less arithmetic would gain much, and the attempts at that failed.
 
+Later, 300 workers that had AVX-512 took 300 for the subtrees and 560 for the files, where the 66 with AVX2 had taken 550 to 590 and 1,060 to 1,120 before the constant strides.
+Their subtrees were smaller too, so that is no measure of these changes.
+
 ## What each change gained
 
 Each pair is before and after, on one core. Index, row and cell files and the trained centres kept their bytes, also for `skewed` rows, for 3, 117 and 760 dimensions, and with AVX-512.
@@ -75,5 +78,8 @@ C2 took 6 s in the first night after a start, 2 s in the second and 1.3 s in the
   in 210. That leaves 150 to 190 (extrapolated), or a second of a worker's night, for 45 MB per running shard. A patch is checked against the file's checksum, but nothing would check a reused code,
   and a corrected row keeps its id. A mistake would be a wrong answer.
 - **16-bit products.** The Vector API has no widening multiply-add, so a whole dot product must fit 16 bits. Its error bound would then leave about 30% of the rows undecided (calculated).
-- **Bounds from a neighbouring row, or from the triangle inequality.** On a manifold of 16 dimensions, 64 neighbours among 2 billion rows still span about 0.4 of the data's radius. That excludes a third of the root's centres, and fewer below (calculated).
+- **Excluding centres for a block of 64 neighbouring rows,** by the distance of its ball from their bisectors. Among 4M rows that excluded none of the 31 other centres. With the radii times 0.68, as extrapolated
+  for 2 billion rows in 16 dimensions, it excluded 3.3 at the root and 0.4 one level down. A vector holds eight centres, so that saves nothing.
+- **A cheaper axis error.** Its rotation takes 190 in the cluster. Rotating half of the axes, and bounding the others by their norm, would loosen the byte by about half (estimated).
+- **Fewer copies and checksums on the way to the disk.** In the cluster, each of the row file's staging copy, its whole-file CRC, the cell file's buffer and the copy of pulled rows takes 13 to 24.
 - **Taking the row checksum from the leaves** would save a hash, about 20. But that hash is the only check of the rows between the partitioning and the files.
