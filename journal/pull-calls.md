@@ -21,3 +21,17 @@ No message changed. A source of 0.5.0 omits a first reply above 16 KiB, and the 
 | Calling all sources at once, and limiting only the large replies | The wait for that limit would count as the source's delay, which is the evidence for replacing it |
 | Sending rows while workers idle at the pass's barrier | The builders are not known yet. At most 0.9 s of the core would move (calculated for 13 bytes per row), and each wrong guess is sent twice |
 | Serving a first build's runs while they are [merged](bucketed-shuffle.md#merging-runs) | Nothing is merged at 2 billion rows. At 5 billion, each round of shards would take 40,000 small reads per worker, or 4 s of the core, from the merge (calculated) |
+
+## On 300 workers
+
+With the changes above, a night of 1.5 billion rows still spent 3.7 s of a worker's core in the JVM outside building, searching and collecting, and a first pull took 3.7 s of a busy core.
+The figures are means of six workers' profiles of one night, which had replaced three holders (measured). The gains are what the profile shows for the removed work, and were not timed again at that size.
+
+| Cost | Cause | Change |
+|---|---|---|
+| 0.85 s in `IdSet`, and rows copied singly | Once any partition started twice, a pull checked the id of every row. Among 300 sources, one such partition affects nearly all shards. Six batches had been delegated, which is the likely trigger | Rows from the builder's own row files, nine in ten, are exempt unless such a file starts twice or is replaced. `RepetitionTracker` decides that over all generations of the pull |
+| 0.5 s in small direct reads | About 140 MB of copied rows exceeded the heap's share, and went to disk. Thousands of pulls each read a few rows of them | A run on disk keeps its segments below 16 KiB on the heap. Whole runs get 1/32 of the heap instead of 1/16, and those segments another 1/24 |
+| About 0.4 s in threads, timers and hand-offs | Each of 3,300 stored replies passed through a group of the scatter, two virtual threads and a disk thread | A pull adds all whole stored replies in one unit of work, and scatters only the rest. That also replaces the search for a covering reply of an avoided worker |
+| 0.25 s in `planPage` | It looked up the 65 runs of a request for each of its shards | Once per call |
+
+A wrong exemption cannot give a wrong tree: a subtree with a surplus row fails its count.

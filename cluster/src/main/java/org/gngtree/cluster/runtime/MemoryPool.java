@@ -84,6 +84,12 @@ public enum MemoryPool {
     /** The part of {@link #BUILD_CACHE} that sorted rows may take. */
     public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
 
+    /** The same for a rebuild on one core. */
+    public static final double ONE_CORE_ROW_FRACTION = 1.0 / 32;
+
+    /** The further part of {@link #BUILD_CACHE} for the small segments of a rebuild's sorted rows on disk. */
+    public static final double SMALL_SEGMENT_FRACTION = 1.0 / 24;
+
     /** The part of {@link #BUILD_CACHE} above which a builder prefetches no more replies. */
     public static final double PREFETCHED_REPLY_FRACTION = 1.0 / 32;
 

@@ -2,6 +2,7 @@ package org.gngtree.core.shuffle;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.gngtree.core.data.RowBlock;
@@ -34,6 +35,11 @@ public final class ShardRows {
 
     /** Null until {@link #startDroppingDuplicates}. */
     private @Nullable IdSet collectedIds;
+
+    /** The rows of the block that {@link #addUniqueRows} has added, as long as they are exempt from {@link #collectedIds}. */
+    private final BitSet uniqueRows = new BitSet();
+
+    private boolean exemptsUniqueRows = true;
 
     /** {@code specs} describes each of {@code treeNodeIds}. {@code block} must be empty, and should have the capacity for {@link #countRows}. */
     public ShardRows(int[] treeNodeIds, List<NodeSpec> specs, RowBlock block) {
@@ -72,16 +78,25 @@ public final class ShardRows {
         return Math.toIntExact(specs.stream().mapToLong(NodeSpec::rowCount).sum());
     }
 
-    /** From now on, drops each row whose id has been collected. */
-    public void startDroppingDuplicates() {
-        if (collectedIds == null) {
-            IdSet ids = new IdSet(block.getRowCount());
-            for (int index = 0; index < firstRows.length; index++) {
-                int endRow = firstRows[index] + Math.min(rowCounts[index], getCapacity(index));
-                Arrays.stream(block.getIds(), firstRows[index], endRow).forEach(ids::addId);
-            }
-            collectedIds = ids;
+    /** From now on, drops each row whose id has been collected. Those of {@link #addUniqueRows} count only if {@code includesUniqueRows}. */
+    public void startDroppingDuplicates(boolean includesUniqueRows) {
+        if (collectedIds != null && !(includesUniqueRows && exemptsUniqueRows)) {
+            return;
         }
+        if (includesUniqueRows) {
+            exemptsUniqueRows = false;
+            uniqueRows.clear();
+        }
+        IdSet ids = new IdSet(block.getRowCount() - uniqueRows.cardinality());
+        for (int index = 0; index < firstRows.length; index++) {
+            int endRow = firstRows[index] + Math.min(rowCounts[index], getCapacity(index));
+            for (int row = uniqueRows.nextClearBit(firstRows[index]);
+                    row < endRow;
+                    row = uniqueRows.nextClearBit(row + 1)) {
+                ids.addId(block.getId(row));
+            }
+        }
+        collectedIds = ids;
     }
 
     /** Adds the rows of all remaining {@link RowSegments} of {@code buffer}. */
@@ -93,23 +108,42 @@ public final class ShardRows {
 
     /** Adds {@code rows}, of which row i belongs to {@code treeNodeIds[offset + i]}. */
     public void addRows(RowBlock rows, int[] treeNodeIds, int offset) {
+        addRows(rows, treeNodeIds, offset, false);
+    }
+
+    /** Like {@link #addRows}, for rows that arrive only once even while others repeat. Checking an id costs several times as much as copying its row. */
+    public void addUniqueRows(RowBlock rows, int[] treeNodeIds, int offset) {
+        addRows(rows, treeNodeIds, offset, exemptsUniqueRows);
+    }
+
+    private void addRows(RowBlock rows, int[] treeNodeIds, int offset, boolean isExempt) {
         for (int start = 0, end = 1; start < rows.getRowCount(); start = end++) {
             while (end < rows.getRowCount() && treeNodeIds[offset + end] == treeNodeIds[offset + start]) {
                 end++;
             }
-            addRange(rows, start, end, treeNodeIds[offset + start]);
+            addRange(rows, start, end, treeNodeIds[offset + start], isExempt);
         }
     }
 
     /** Adds the rows from {@code start} below {@code end} of {@code rows} to the subtree {@code treeNodeId}. */
     public void addRange(RowBlock rows, int start, int end, int treeNodeId) {
+        addRange(rows, start, end, treeNodeId, false);
+    }
+
+    private void addRange(RowBlock rows, int start, int end, int treeNodeId, boolean isExempt) {
         int position = Arrays.binarySearch(sortedKeys, (long) treeNodeId << Integer.SIZE);
         position = position >= 0 ? position : -position - 1;
         if (position == sortedKeys.length || sortedKeys[position] >>> Integer.SIZE != treeNodeId) {
             return;
         }
         int index = (int) sortedKeys[position];
-        if (collectedIds == null) {
+        if (isExempt) {
+            int firstRow = Math.min(rowCounts[index], getCapacity(index));
+            uniqueRows.set(
+                    firstRows[index] + firstRow,
+                    firstRows[index] + Math.min(firstRow + end - start, getCapacity(index)));
+        }
+        if (isExempt || collectedIds == null) {
             appendRows(rows, start, end - start, index);
             return;
         }

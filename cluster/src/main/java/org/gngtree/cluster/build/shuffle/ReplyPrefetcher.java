@@ -75,11 +75,25 @@ final class ReplyPrefetcher implements Workspace.StageState {
     List<ByteBuffer> fetchFirstPages(String worker, SubtreeRequest request) {
         Source source =
                 new Source(worker, request.job().sourceGeneration(), request.levelCount(), request.partitions());
-        Optional<List<byte[]>> covering =
-                node.peers().isAvoided(worker) ? findCoveringPages(source, request.treeNodeIds()) : Optional.empty();
-        return covering.orElseGet(() -> fetchPages(source, request)).stream()
-                .map(Codec.BULK.decoder())
-                .toList();
+        return fetchPages(source, request).stream().map(Codec.BULK.decoder()).toList();
+    }
+
+    /** Starts the pull {@code request}, and returns the pages of the whole replies that are stored for it, even from a worker that is lost by now. */
+    synchronized List<ByteBuffer> takeWholeReplies(SubtreeRequest request) {
+        return findShard(request.treeNodeIds())
+                .map(shard -> {
+                    shard.isPulled = true;
+                    List<Source> sources = shard.wholeSources.stream()
+                            .filter(source -> source.generation == request.job().sourceGeneration()
+                                    && source.levelCount == request.levelCount())
+                            .toList();
+                    sources.forEach(shard.wholeSources::remove);
+                    return sources.stream()
+                            .flatMap(source -> Objects.requireNonNull(shard.pages.remove(source)).join().stream())
+                            .map(Codec.BULK.decoder())
+                            .toList();
+                })
+                .orElse(List.of());
     }
 
     /** Starts to fetch the omitted replies of the next shard for which neither that nor the pull has started. */
@@ -109,7 +123,6 @@ final class ReplyPrefetcher implements Workspace.StageState {
             synchronized (this) {
                 Shard shard = findShard(request.treeNodeIds()).orElse(null);
                 if (shard != null) {
-                    shard.isPulled = true;
                     stored = shard.pages.get(source);
                     claimed = stored == null ? claimOtherShards(source, shard) : claimed;
                 }
@@ -134,9 +147,8 @@ final class ReplyPrefetcher implements Workspace.StageState {
             claimed = claimOtherShards(source, shard);
         }
         List<byte[]> pages = new ArrayList<>();
+        SubtreeRequest request = new SubtreeRequest(job, source.levelCount, source.partitions, shard.treeNodeIds, null);
         try {
-            SubtreeRequest request =
-                    new SubtreeRequest(job, source.levelCount, source.partitions, shard.treeNodeIds, null);
             Optional<byte[]> wholeReply = callForShards(source, request, claimed);
             while (wholeReply.isPresent() || (!request.partitions().isEmpty() && canPrefetch(shard))) {
                 byte[] page = wholeReply.isPresent()
@@ -153,7 +165,7 @@ final class ReplyPrefetcher implements Workspace.StageState {
                 wholeReply = Optional.empty();
             }
         } finally {
-            storePages(source, shard, pages);
+            storePages(source, shard, pages, request.partitions().isEmpty());
         }
     }
 
@@ -200,7 +212,8 @@ final class ReplyPrefetcher implements Workspace.StageState {
 
     private synchronized void storeSmallReply(Source source, Shard shard, byte[] message) {
         (message.length == 0 ? shard.omittingSources : shard.excludedSources).add(source);
-        storePages(source, shard, message.length > 0 && tryReserve(shard, message) ? List.of(message) : List.of());
+        storePages(
+                source, shard, message.length > 0 && tryReserve(shard, message) ? List.of(message) : List.of(), true);
     }
 
     private synchronized boolean tryReserve(Shard shard, byte[] page) {
@@ -214,22 +227,12 @@ final class ReplyPrefetcher implements Workspace.StageState {
         return isReserved;
     }
 
-    private synchronized void storePages(Source source, Shard shard, List<byte[]> pages) {
+    private synchronized void storePages(Source source, Shard shard, List<byte[]> pages, boolean isWhole) {
         Objects.requireNonNull(pages.isEmpty() ? shard.pages.remove(source) : shard.pages.get(source))
                 .complete(pages);
-    }
-
-    /**
-     * Returns stored pages for at least the partitions of {@code source}. Those of an avoided worker's chunks are requested from other
-     * replicas, and the pull drops the rows that arrive twice.
-     */
-    private synchronized Optional<List<byte[]>> findCoveringPages(Source source, int[] treeNodeIds) {
-        return findShard(treeNodeIds).stream()
-                .flatMap(shard -> shard.pages.entrySet().stream())
-                .filter(entry ->
-                        entry.getKey().covers(source) && entry.getValue().isDone())
-                .map(entry -> entry.getValue().join())
-                .findFirst();
+        if (isWhole && !pages.isEmpty()) {
+            shard.wholeSources.add(source);
+        }
     }
 
     private Optional<Shard> findShard(int[] treeNodeIds) {
@@ -245,20 +248,16 @@ final class ReplyPrefetcher implements Workspace.StageState {
     }
 
     /** All that determines a reply, apart from the subtrees. */
-    private record Source(String worker, int generation, int levelCount, List<Integer> partitions) {
-        boolean covers(Source other) {
-            return worker.equals(other.worker)
-                    && generation == other.generation
-                    && levelCount == other.levelCount
-                    && Set.copyOf(partitions).containsAll(other.partitions);
-        }
-    }
+    private record Source(String worker, int generation, int levelCount, List<Integer> partitions) {}
 
     private static final class Shard {
         private final int[] treeNodeIds;
 
         /** The first pages of the replies that are stored or being fetched. */
         private final Map<Source, CompletableFuture<List<byte[]>>> pages = new LinkedHashMap<>();
+
+        /** The sources whose stored {@link #pages} are their whole reply. */
+        private final Set<Source> wholeSources = new LinkedHashSet<>();
 
         /** The sources that have omitted this shard from their small replies. */
         private final Set<Source> omittingSources = new LinkedHashSet<>();

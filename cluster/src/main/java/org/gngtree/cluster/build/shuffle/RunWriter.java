@@ -2,8 +2,10 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,6 +38,8 @@ final class RunWriter implements AutoCloseable {
 
     /** A night copies few rows of a row file or a replacement, so the buffer starts with its row count divided by this. */
     private static final int SPARSE_BUFFER_DIVISOR = 4;
+
+    private static final long RESIDENT_SEGMENT_OVERHEAD_BYTES = 80;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -126,12 +130,15 @@ final class RunWriter implements AutoCloseable {
         long byteCount = estimateBytes(buffer)
                 + statistics.stream().mapToLong(bytes -> bytes.length).sum();
         job.checkActive(node.getCatalog());
+        boolean hasRowFiles = workspace.getSources(job).hasRowFiles();
+        boolean isOnHeap = tryReserveHeap(byteCount, getHeapFraction(hasRowFiles));
         SegmentFile.Index segments = storeSegments(
-                tryReserveHeap(byteCount, workspace.getSources(job).hasRowFiles())
+                isOnHeap
                         ? new ScratchSpace.OnHeap(node.scheduler(), byteCount)
                         : new ScratchSpace.OnDisk(node.scheduler(), store, byteCount),
                 rows,
-                statistics);
+                statistics,
+                hasRowFiles && !isOnHeap);
         return new StoredRun(node.scheduler().getRandomLong(), members, rows.getIndex(), segments, readNanos);
     }
 
@@ -151,15 +158,32 @@ final class RunWriter implements AutoCloseable {
                 .forEach(RunWriter::deleteFile);
     }
 
-    private SegmentFile.Index storeSegments(ScratchSpace space, SortedRun rows, List<byte[]> statistics) {
+    private SegmentFile.Index storeSegments(
+            ScratchSpace space, SortedRun rows, List<byte[]> statistics, boolean keepsSmallSegments) {
         SegmentFile file = new SegmentFile(space);
+        int maxSmallBytes =
+                keepsSmallSegments ? node.settings().transferBytes() / StoredRunMerger.RANGES_PER_TRANSFER : 0;
+        Map<Integer, byte[]> smallSegments = new HashMap<>();
         try {
             SegmentFile.Index segments = file.appendSegments(
-                    Scheduler.WorkClass.BACKGROUND,
-                    statistics.size() + rows.getSegmentCount(),
-                    index -> index < statistics.size()
-                            ? ByteBuffer.wrap(statistics.get(index))
-                            : rows.encodeSegment(index - statistics.size()));
+                    Scheduler.WorkClass.BACKGROUND, statistics.size() + rows.getSegmentCount(), index -> {
+                        ByteBuffer segment = index < statistics.size()
+                                ? ByteBuffer.wrap(statistics.get(index))
+                                : rows.encodeSegment(index - statistics.size());
+                        if (segment.remaining() < maxSmallBytes) {
+                            byte[] copy = new byte[segment.remaining()];
+                            segment.get(segment.position(), copy);
+                            smallSegments.put(index, copy);
+                        }
+                        return segment;
+                    });
+            long smallBytes = smallSegments.values().stream()
+                    .mapToLong(copy -> RESIDENT_SEGMENT_OVERHEAD_BYTES + copy.length)
+                    .sum();
+            if (smallBytes > 0
+                    && tryReserveHeap(smallBytes, getHeapFraction(true) + MemoryPool.SMALL_SEGMENT_FRACTION)) {
+                smallSegments.forEach((index, copy) -> file.addResidentSegment(segments.getLocation(index), copy));
+            }
             addFile(file);
             return segments;
         } catch (RuntimeException error) {
@@ -169,10 +193,13 @@ final class RunWriter implements AutoCloseable {
     }
 
     /** One core is slower than its disk, and needs its heap for shards, so it keeps only the few copied rows of a rebuild there. */
-    private synchronized boolean tryReserveHeap(long byteCount, boolean hasRowFiles) {
-        double fraction = node.scheduler().getCoreCount() > 1
+    private double getHeapFraction(boolean hasRowFiles) {
+        return node.scheduler().getCoreCount() > 1
                 ? MemoryPool.RESIDENT_ROW_FRACTION
-                : hasRowFiles ? MemoryPool.SUBTREE_FRACTION : 0;
+                : hasRowFiles ? MemoryPool.ONE_CORE_ROW_FRACTION : 0;
+    }
+
+    private synchronized boolean tryReserveHeap(long byteCount, double fraction) {
         boolean fits = !isClosed
                 && heapBytes + byteCount <= node.memory().getFractionBytes(fraction)
                 && heapReservation.tryResize(heapBytes + byteCount);

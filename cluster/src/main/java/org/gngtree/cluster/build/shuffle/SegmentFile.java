@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -18,6 +20,10 @@ import org.gngtree.core.shuffle.RowSegments;
 final class SegmentFile implements AutoCloseable {
     private final ScratchSpace space;
     private final ReentrantLock appendLock = new ReentrantLock();
+
+    /** Copies of small segments by their position. Each would otherwise cost a request to the disk. */
+    private final Map<Long, byte[]> residentSegments = new ConcurrentHashMap<>();
+
     private long size;
     private boolean hasFailed;
 
@@ -62,7 +68,10 @@ final class SegmentFile implements AutoCloseable {
             }
             long position = locations.get(start).position();
             int length = (int) (locations.get(end - 1).getEndPosition() - position);
-            space.readFully(position, destination.slice(destination.position(), length));
+            ByteBuffer range = destination.slice(destination.position(), length);
+            if (!tryCopyResidentSegments(locations.subList(start, end), range.duplicate())) {
+                space.readFully(position, range);
+            }
             for (Location location : locations.subList(start, end)) {
                 if (computeChecksum(destination.slice(destination.position(), location.length()))
                         != location.checksum()) {
@@ -74,12 +83,29 @@ final class SegmentFile implements AutoCloseable {
         }
     }
 
+    /** Keeps {@code contents} on the heap for the reads of {@code location}. */
+    void addResidentSegment(Location location, byte[] contents) {
+        residentSegments.put(location.position(), contents);
+    }
+
+    private boolean tryCopyResidentSegments(List<Location> locations, ByteBuffer destination) {
+        for (Location location : locations) {
+            byte[] contents = residentSegments.get(location.position());
+            if (contents == null || contents.length != location.length()) {
+                return false;
+            }
+            destination.put(contents);
+        }
+        return true;
+    }
+
     boolean isOnDisk() {
         return space instanceof ScratchSpace.OnDisk;
     }
 
     @Override
     public void close() {
+        residentSegments.clear();
         space.close();
     }
 

@@ -1,6 +1,6 @@
 package org.gngtree.cluster.build.shuffle;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -40,8 +40,10 @@ record StoredRun(
 
     /** Returns the segments that hold the copied rows of the subtrees with {@code ascendingRanks}. */
     List<SegmentFile.Location> locateRows(int[] ascendingRanks) {
-        return Arrays.stream(sortedRows.findSegments(ascendingRanks))
-                .mapToObj(index -> segments.getLocation(members.size() + index))
-                .toList();
+        List<SegmentFile.Location> locations = new ArrayList<>();
+        for (int index : sortedRows.findSegments(ascendingRanks)) {
+            locations.add(segments.getLocation(members.size() + index));
+        }
+        return locations;
     }
 }

@@ -26,8 +26,8 @@ import org.gngtree.core.tree.NodeOrder;
  * write and read of the rows then costs less than those reads. See journal/bucketed-shuffle.md. Thread-safe.
  */
 final class StoredRunMerger {
-    /** Runs are merged if a shard's range in them is smaller than a transfer divided by this: 16 KiB by default. */
-    private static final int RANGES_PER_TRANSFER = 128;
+    /** A range of a run is not worth a read of its own below a transfer divided by this: 16 KiB by default. */
+    static final int RANGES_PER_TRANSFER = 128;
 
     private static final int MIN_RUN_COUNT = 4;
 

@@ -9,6 +9,7 @@ import java.util.Queue;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.source.RowSources;
+import org.gngtree.cluster.build.source.SourcePlan;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.catalog.BuildSources;
@@ -46,11 +47,12 @@ final class SubtreePuller {
     void pullRows(Workspace workspace, SubtreeRequest request, ShardRows collector) {
         RowSources sources = workspace.getRowSources();
         SubtreeRequest pull = request;
-        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
-            try (SubtreeSink sink = new SubtreeSink(node.scheduler(), pull.partitions(), collector)) {
-                if (!isFirstAttempt) {
-                    sink.expectRepeatedRows();
-                }
+        SourcePlan plan = workspace.getSources(request.job());
+        RepetitionTracker repetitions = new RepetitionTracker(
+                plan.listPartitionIndexes(),
+                index -> plan.isClustered(index) && plan.getHolder(index).equals(node.getName()));
+        while (true) {
+            try (SubtreeSink sink = new SubtreeSink(node.scheduler(), pull.partitions(), repetitions, collector)) {
                 int generation = pull.job().sourceGeneration();
                 try {
                     if (pullFromOwners(workspace, pull, sink)) {
@@ -65,6 +67,7 @@ final class SubtreePuller {
                 pull = advanceGeneration(
                         workspace, node.getCatalog(), pull, sink.listUnfinishedPartitions(pull.partitions()));
             }
+            repetitions.advancePlan(workspace.getSources(pull.job()).listPartitionIndexes());
         }
     }
 
@@ -79,6 +82,7 @@ final class SubtreePuller {
 
     /** Returns false if it has abandoned a call, whose row files are replaced. */
     private boolean pullFromOwners(Workspace workspace, SubtreeRequest request, SubtreeSink sink) {
+        addWholeReplies(ReplyPrefetcher.getInstance(node, workspace).takeWholeReplies(request), sink);
         return workspace
                 .getOwners()
                 .createScatter(
@@ -93,9 +97,17 @@ final class SubtreePuller {
                 // The local rows take longest, and overlap the waits for the other sources.
                 .startWithNode(node.getName())
                 .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
-                .collectReplies(request.partitions())
+                .collectReplies(sink.listUnfinishedPartitions(request.partitions()))
                 .stream()
                 .allMatch(Optional::isPresent);
+    }
+
+    /** Hundreds of sources thus take one unit of work, instead of several threads each. */
+    private static void addWholeReplies(List<ByteBuffer> pages, SubtreeSink sink) {
+        List<SubtreeReply> replies = pages.stream().map(SubtreeReply::readFrom).toList();
+        replies.forEach(reply -> sink.startPartitions(reply.startedPartitions()));
+        sink.addSegments(pages);
+        replies.forEach(reply -> sink.finishPartitions(reply.finishedPartitions()));
     }
 
     /** Hedging a pull makes the other replicas sort whole partitions, which delays every other pull from them for a part of a scan. */
@@ -164,7 +176,7 @@ final class SubtreePuller {
     private static SubtreeReply addPage(String worker, ByteBuffer message, SubtreeSink sink) {
         SubtreeReply reply = SubtreeReply.readFrom(message);
         sink.startPartitions(reply.startedPartitions());
-        sink.addSegments(message);
+        sink.addSegments(List.of(message));
         if (!reply.equals(SubtreeReply.SORTING)) {
             sink.recordDelivery(worker);
         }

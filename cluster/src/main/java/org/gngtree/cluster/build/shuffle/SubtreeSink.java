@@ -14,8 +14,8 @@ import org.gngtree.core.shuffle.ShardRows;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the rows of one pull exactly once, although a call and its substitutes may race for a partition, or fail within it. As long as
- * no partition starts twice, no row can repeat. Afterwards, each row's id is checked. Thread-safe.
+ * Collects the rows of one pull exactly once, although a call and its substitutes may race for a partition, or fail within it.
+ * It checks the ids of the rows that may repeat. Thread-safe.
  */
 final class SubtreeSink implements AutoCloseable {
     private final Scheduler scheduler;
@@ -24,38 +24,30 @@ final class SubtreeSink implements AutoCloseable {
     /** Keeps the calls that wait for the collector off the disk threads. */
     private final Semaphore permit = new Semaphore(1, /* fair= */ true);
 
-    /** Both sets are guarded by this sink, so that no virtual thread waits for the collector's lock. */
-    private final BitSet unstartedPartitions = new BitSet();
+    private final RepetitionTracker repetitions;
 
+    /** Guarded by this sink, so that no virtual thread waits for the collector's lock. */
     private final BitSet unfinishedPartitions = new BitSet();
+
     private final Map<String, Long> deliveryNanoTimes = new ConcurrentHashMap<>();
-    private volatile boolean mayRepeatRows;
 
     /** Guarded by {@link #collectorLock}. Null once closed, because an abandoned call can keep this sink for long after the rows are released. */
     private @Nullable ShardRows collector;
 
-    SubtreeSink(Scheduler scheduler, List<Integer> partitions, ShardRows collector) {
+    SubtreeSink(Scheduler scheduler, List<Integer> partitions, RepetitionTracker repetitions, ShardRows collector) {
+        this.repetitions = repetitions;
         this.scheduler = scheduler;
         this.collector = collector;
-        partitions.forEach(unstartedPartitions::set);
-        unfinishedPartitions.or(unstartedPartitions);
+        partitions.forEach(unfinishedPartitions::set);
     }
 
     synchronized List<Integer> listUnfinishedPartitions(List<Integer> partitions) {
         return partitions.stream().filter(unfinishedPartitions::get).toList();
     }
 
-    /** Announces rows of {@code partitions}. One that is not part of this pull may have been replaced by others with the same rows. */
-    synchronized void startPartitions(List<Integer> partitions) {
-        if (!partitions.stream().allMatch(unstartedPartitions::get)) {
-            mayRepeatRows = true;
-        }
-        partitions.forEach(unstartedPartitions::clear);
-    }
-
-    /** Announces that the collector has rows of an earlier pull. */
-    void expectRepeatedRows() {
-        mayRepeatRows = true;
+    /** Announces rows of {@code partitions}. */
+    void startPartitions(List<Integer> partitions) {
+        repetitions.startPartitions(partitions);
     }
 
     /** Records that all rows of {@code partitions} have been added. */
@@ -74,27 +66,28 @@ final class SubtreeSink implements AutoCloseable {
     }
 
     /** On a virtual thread, the decoding would delay the queries that share its carrier. */
-    void addSegments(ByteBuffer segments) {
-        if (segments.hasRemaining()) {
+    void addSegments(List<ByteBuffer> segments) {
+        if (segments.stream().anyMatch(ByteBuffer::hasRemaining)) {
             Tasks.runWithPermit(
                     permit,
                     () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-                        useCollector(rows -> rows.addSegments(segments));
+                        useCollector(rows -> segments.forEach(rows::addSegments));
                         return true;
                     }));
         }
     }
 
-    /** See {@link ShardRows#addRows}. Call it from a unit of work. */
-    void addRows(RowBlock rows, int[] treeNodeIds, int offset) {
-        useCollector(destination -> destination.addRows(rows, treeNodeIds, offset));
+    /** Adds rows of the builder's own row files; see {@link ShardRows#addRows}. Call it from a unit of work. */
+    void addLocalRows(RowBlock rows, int[] treeNodeIds, int offset) {
+        useCollector(destination -> destination.addUniqueRows(rows, treeNodeIds, offset));
     }
 
     private void useCollector(Consumer<ShardRows> action) {
         synchronized (collectorLock) {
             if (collector != null) {
-                if (mayRepeatRows) {
-                    collector.startDroppingDuplicates();
+                RepetitionTracker.Scope scope = repetitions.getScope();
+                if (scope != RepetitionTracker.Scope.NONE) {
+                    collector.startDroppingDuplicates(scope == RepetitionTracker.Scope.ALL);
                 }
                 action.accept(collector);
             }

@@ -5,11 +5,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -61,9 +61,10 @@ final class SubtreeSource {
         for (Piece piece : page.pieces) {
             switch (piece) {
                 case Segments segments ->
-                    sink.addSegments(readSegments(store, List.of(segments), Buffers.allocate(segments.byteCount))
-                            .flip());
-                case FileRows rows -> readRows(workspace, request.job(), rows, sink::addRows);
+                    sink.addSegments(
+                            List.of(readSegments(store, List.of(segments), Buffers.allocate(segments.byteCount))
+                                    .flip()));
+                case FileRows rows -> readRows(workspace, request.job(), rows, sink::addLocalRows);
             }
             sink.recordDelivery(node.getName());
         }
@@ -85,9 +86,13 @@ final class SubtreeSource {
         }
         int transferBytes = node.settings().transferBytes();
         int spareBytes = transferBytes / PREFETCHES_PER_TRANSFER;
+        Optional<RequestedRuns> runs = awaitRuns(store, request.job(), request.partitions());
+        if (runs.isEmpty()) {
+            return new byte[0][];
+        }
         List<Page> pages = new ArrayList<>();
         for (int[] treeNodeIds : request.shards()) {
-            Page page = planPage(workspace, store, request.selectShard(treeNodeIds), transferBytes);
+            Page page = planPage(workspace, store, runs.get(), request.selectShard(treeNodeIds), transferBytes);
             boolean isIncluded = page.header.finishedPartitions().size()
                             == request.partitions().size()
                     && (pages.isEmpty() || (!page.readsRowFile() && page.countBytes() <= spareBytes));
@@ -150,27 +155,39 @@ final class SubtreeSource {
         return Codec.BULK.encoder().apply(message);
     }
 
-    /** Selects the pieces of the first partitions, up to the one that exceeds {@code maxBytes}. */
-    private Page planPage(Workspace workspace, RunStore store, SubtreeRequest request, int maxBytes) {
-        List<CompletableFuture<StoredRun>> futures = request.partitions().stream()
-                .map(index -> store.startPartition(request.job(), index))
+    /** Returns empty if some are still being sorted. Serving the others would take the processor from that sort, for which every builder waits. */
+    private Optional<RequestedRuns> awaitRuns(RunStore store, BuildJob job, List<Integer> partitions) {
+        List<CompletableFuture<StoredRun>> futures = partitions.stream()
+                .map(index -> store.startPartition(job, index))
                 .toList();
-        // Serving the runs that are ready would take the processor from the sort, for which every builder waits.
         if (!node.tasks()
                 .awaitDone(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)), MAX_SORT_WAIT)) {
-            return Page.OMITTED;
+            return Optional.empty();
         }
         Map<Long, StoredRun> runs = new LinkedHashMap<>();
         futures.stream().map(Tasks::joinUnwrapped).forEach(run -> runs.put(run.id(), run));
+        BitSet requested = new BitSet();
+        partitions.forEach(requested::set);
+        return Optional.of(new RequestedRuns(List.copyOf(runs.values()), requested));
+    }
+
+    private Page planPage(Workspace workspace, RunStore store, SubtreeRequest request, int maxBytes) {
+        return awaitRuns(store, request.job(), request.partitions())
+                .map(runs -> planPage(workspace, store, runs, request, maxBytes))
+                .orElse(Page.OMITTED);
+    }
+
+    /** Selects the pieces of the first partitions, up to the one that exceeds {@code maxBytes}. */
+    private Page planPage(
+            Workspace workspace, RunStore store, RequestedRuns runs, SubtreeRequest request, int maxBytes) {
         int[] ranks = store.getOrder().listRanks(request.treeNodeIds(), request.treeNodeIds().length);
         Arrays.sort(ranks);
-        Set<Integer> requested = new HashSet<>(request.partitions());
         List<Integer> started = new ArrayList<>();
         List<Integer> finished = new ArrayList<>();
         List<Piece> selected = new ArrayList<>();
         SubtreeReply.Cursor cursor = request.cursor();
         long byteCount = 0;
-        for (StoredRun run : runs.values()) {
+        for (StoredRun run : runs.runs) {
             if (byteCount >= maxBytes) {
                 break;
             }
@@ -184,12 +201,16 @@ final class SubtreeSource {
                     return new Page(
                             new SubtreeReply(started, finished, new SubtreeReply.Cursor(run.id(), index)), selected);
                 }
-                if (!(pieces.get(index) instanceof FileRows rows) || requested.contains(rows.partitionIndex)) {
+                if (!(pieces.get(index) instanceof FileRows rows) || runs.partitions.get(rows.partitionIndex)) {
                     selected.add(pieces.get(index));
                     byteCount += pieces.get(index).byteCount();
                 }
             }
-            run.members().keySet().stream().filter(requested::contains).forEach(finished::add);
+            for (Integer index : run.members().keySet()) {
+                if (runs.partitions.get(index)) {
+                    finished.add(index);
+                }
+            }
         }
         return new Page(new SubtreeReply(started, finished, null), selected);
     }
@@ -264,6 +285,8 @@ final class SubtreeSource {
     private interface RowVisitor {
         void visitRows(RowBlock block, int[] treeNodeIds, int offset);
     }
+
+    private record RequestedRuns(List<StoredRun> runs, BitSet partitions) {}
 
     private record Page(SubtreeReply header, List<Piece> pieces) {
         static final Page OMITTED = new Page(SubtreeReply.SORTING, List.of());
