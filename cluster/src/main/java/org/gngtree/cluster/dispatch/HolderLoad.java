@@ -10,9 +10,6 @@ final class HolderLoad {
 
     boolean hasBeenSource;
 
-    /** Whether the holder would end after the median one even if its running tasks ended now. */
-    boolean isLate;
-
     int exportCount;
     int queuedCount;
     long queuedWeight;

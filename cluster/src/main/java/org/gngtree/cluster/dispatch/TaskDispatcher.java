@@ -263,9 +263,7 @@ public final class TaskDispatcher<R> {
                         / queues.getAvailableWorkers().size();
         boolean keepsTask =
                 !worker.queue.isEmpty() && worker.queue.getFirst().spec.isCostlyToMove();
-        // A late holder gains more from its exports than from tasks that would compete with them.
-        int exportCount = worker.load.isLate ? worker.load.exportCount : 0;
-        return Math.max(1, worker.slotCount + (isLagging && !keepsTask ? 0 : 1) - exportCount);
+        return worker.slotCount + (isLagging && !keepsTask ? 0 : 1);
     }
 
     private boolean hasFreeSlot(WorkerState worker) {

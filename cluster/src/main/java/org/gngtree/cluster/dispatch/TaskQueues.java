@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskQueues {
     private static final int PRIOR_TASK_COUNT = 2;
 
+    /** An export costs its holder less than a build, but one connection needs this multiple of the holder's time per task for it. */
+    private static final double EXPORT_DURATION_FACTOR = 1.5;
+
     /** A laggard would end after this multiple of the median end, and over {@link #MIN_LAGGARD_DELAY} after it. */
     private static final double LAGGARD_END_RATIO = 1.4;
 
@@ -38,7 +41,7 @@ final class TaskQueues {
     /** The available workers share it equally, so the limit of each rises when one is lost. */
     private double maxTotalWeight;
 
-    /** From the latest down. */
+    /** The holders that would end after the median one even if their running tasks ended now, from the latest down. */
     private List<WorkerState> lateHolders = List.of();
 
     private double medianRemainingNanos;
@@ -82,11 +85,8 @@ final class TaskQueues {
             medianRemainingNanos =
                     computeMedian(sources, worker -> worker.progress.predictNanos(worker.load.queuedWeight, 0));
         }
-        workers.values()
-                .forEach(worker ->
-                        worker.load.isLate = worker.load.isSource && predictMinNanos(worker) > medianRemainingNanos);
         lateHolders = sources.stream()
-                .filter(worker -> worker.load.isLate)
+                .filter(worker -> predictMinNanos(worker) > medianRemainingNanos)
                 .sorted(Comparator.comparingDouble(this::predictMinNanos).reversed())
                 .toList();
     }
@@ -253,14 +253,16 @@ final class TaskQueues {
         return null;
     }
 
-    /** Returns whether {@code holder} would end later than both the median worker and {@code worker} with the import of {@code task}. */
+    /** Returns whether {@code holder} would end later than the median worker, than {@code worker} with the import of {@code task}, and than that import. */
     private boolean isWorthImporting(WorkerState worker, Task task, WorkerState holder) {
-        double defaultNanosPerWork = computeMinNanosPerWork(holder);
-        double ownNanos = worker.progress.predictNanos(worker.load.queuedWeight, defaultNanosPerWork);
-        double totalNanos = worker.progress.predictNanos(
-                worker.load.queuedWeight + MoveCosts.IMPORT_COST * task.weight, defaultNanosPerWork);
-        return totalNanos + Math.max(0, medianRemainingNanos - ownNanos) < predictMinNanos(holder)
-                && isWithinLimit(worker, task);
+        double holderNanosPerWork = computeMinNanosPerWork(holder);
+        double ownNanos = worker.progress.predictNanos(worker.load.queuedWeight, holderNanosPerWork);
+        double buildNanos =
+                worker.progress.predictNanos(worker.load.queuedWeight + (double) task.weight, holderNanosPerWork)
+                        - ownNanos;
+        double workerEndNanos = Math.max(ownNanos, medianRemainingNanos) + MoveCosts.IMPORT_COST * buildNanos;
+        double importEndNanos = EXPORT_DURATION_FACTOR * task.weight * holderNanosPerWork + buildNanos;
+        return Math.max(workerEndNanos, importEndNanos) < predictMinNanos(holder) && isWithinLimit(worker, task);
     }
 
     private WorkerState getWorker(String name) {

@@ -48,6 +48,16 @@ class TaskQueuesTest {
         assertThat(queues.pollTask(getWorker(1))).isNull();
     }
 
+    /** The import would take the idle worker less than the holder needs for the task, but the holder must send the input first. */
+    @Test
+    void slowHolderKeepsItsLastTask() {
+        finishOwnTasks(16, 20, 20);
+        getWorker(1).progress.startWork(100, ELAPSED_NANOS);
+        getWorker(1).progress.endWork(100, /* isFinished= */ true, ELAPSED_NANOS);
+
+        assertThat(queues.pollTask(getWorker(1))).isNull();
+    }
+
     @Test
     void slowWorkerImportsNothingFromAFasterHolder() {
         finishOwnTasks(3, 2, 12);

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,7 @@ public final class ShardAncestry {
         parentByNodeId = new int[tree.getTreeNodeCount()];
         Arrays.fill(parentByNodeId, ShardPlan.NO_SHARD);
         if (previous != null) {
-            for (int treeNodeId : tree.getSubtreeNodeIds()) {
-                parentByNodeId[treeNodeId] = routeCentre(treeNodeId, previous);
-            }
+            routeSubtrees(previous);
         }
     }
 
@@ -99,26 +99,49 @@ public final class ShardAncestry {
     }
 
     /** The root and the parts of a split by id have no centre, and get a parent only if the old tree is a single subtree. */
-    private int routeCentre(int treeNodeId, Manifest previous) {
-        float[] centre = findCentre(treeNodeId);
-        UpperTree oldTree = previous.getUpperTree();
-        int oldNodeId = UpperTree.ROOT_NODE_ID;
-        for (Splitter splitter; (splitter = oldTree.getSplitter(oldNodeId)) != null; ) {
-            if (centre == null || splitter.isSplitById()) {
-                return ShardPlan.NO_SHARD;
-            }
-            oldNodeId = oldTree.getChildNodeIds(oldNodeId)[splitter.findNearestChild(centre)];
+    private void routeSubtrees(Manifest previous) {
+        if (previous.getUpperTree().getSplitter(UpperTree.ROOT_NODE_ID) == null) {
+            Arrays.fill(parentByNodeId, previous.getPlan().getShard(UpperTree.ROOT_NODE_ID));
+            return;
         }
-        return previous.getPlan().getShard(oldNodeId);
+        for (int treeNodeId = 0; treeNodeId < tree.getTreeNodeCount(); treeNodeId++) {
+            Splitter splitter = tree.getSplitter(treeNodeId);
+            if (splitter != null && !splitter.isSplitById()) {
+                int[] childNodeIds = tree.getChildNodeIds(treeNodeId);
+                routeCentres(
+                        previous,
+                        UpperTree.ROOT_NODE_ID,
+                        RowBlock.wrap(tree.getDimension(), 0, splitter.getCentres()),
+                        RowGroups.createRange(0, childNodeIds.length),
+                        childNodeIds[0]);
+            }
+        }
     }
 
-    private float @Nullable [] findCentre(int treeNodeId) {
-        int parentNodeId = tree.getParentNodeId(treeNodeId);
-        Splitter splitter = parentNodeId == UpperTree.NO_NODE_ID ? null : tree.getSplitter(parentNodeId);
-        if (splitter == null || splitter.isSplitById()) {
-            return null;
+    /** Routes the rows {@code indexes} of {@code centres}, which belong to the tree nodes from {@code firstNodeId} on. Siblings mostly stay together. */
+    private void routeCentres(Manifest previous, int oldNodeId, RowBlock centres, int[] indexes, int firstNodeId) {
+        Splitter splitter = previous.getUpperTree().getSplitter(oldNodeId);
+        if (splitter == null) {
+            for (int index : indexes) {
+                parentByNodeId[firstNodeId + index] = previous.getPlan().getShard(oldNodeId);
+            }
+        } else if (!splitter.isSplitById()) {
+            int[] childIndexes = new int[indexes.length];
+            splitter.assignRows(centres, indexes, 0, indexes.length, childIndexes);
+            int[] childNodeIds = previous.getUpperTree().getChildNodeIds(oldNodeId);
+            RowGroups groups = RowGroups.sort(childIndexes, childNodeIds.length, indexes, 0);
+            for (int child = 0; child < childNodeIds.length; child++) {
+                int start = groups.getStart(child);
+                int end = groups.getStart(child + 1);
+                if (start < end) {
+                    routeCentres(
+                            previous,
+                            childNodeIds[child],
+                            centres,
+                            Arrays.copyOfRange(groups.getRowIndexes(), start, end),
+                            firstNodeId);
+                }
+            }
         }
-        int offset = (treeNodeId - tree.getChildNodeIds(parentNodeId)[0]) * tree.getDimension();
-        return Arrays.copyOfRange(splitter.getCentres(), offset, offset + tree.getDimension());
     }
 }
