@@ -3,7 +3,7 @@
 **Status.** Open. It came with [index patches](index-patches.md).
 
 **Symptom.** All replicas of an index file and all replicas of its version's codebook file are destroyed before either is repaired. If the shard had kept a
-codebook, its rebuilt file differs from the catalog's checksum and is discarded. Queries that need the shard get 503 until the next build commits. No row is lost.
+codebook, its rebuilt file differs from the catalog's checksum and is discarded. Queries that need the shard get 503 until the next build commits, which the leader submits for the latest version ([K728](K728-restored-version.md)). No row is lost.
 
 A running build fails if one of its codebook files loses all replicas, and the previous version has lost an index file or been retired. It can be submitted again.
 

@@ -256,8 +256,9 @@ class IndexPatchTest {
     }
 
     @Test
-    @ExpectedToFail("K728: a retired version loses its index files and codebook files together, so its rebuild differs")
     void restoredVersionAnswersAfterTwoLaterBuilds() {
+        // The restored version stays retained, and cannot be rebuilt.
+        cluster.getTrace().expectLoggedError("differs from the original");
         checkQueryAfterRestore(2);
     }
 

@@ -142,8 +142,12 @@ class LostFileTest {
                     .hasMessageContaining("--lost-chunk " + chunk.blobName());
             long revision = scenario.getStatus().revision();
 
-            DatasetStatus status =
-                    client.callWithRetries("removal", api -> api.removeFile(DATASET, 5, chunk.blobName(), "removal"));
+            scenario.scripted.convergence.runWithDeadline(
+                    "removal",
+                    () -> client.callWithRetries(
+                            "removal", api -> api.removeFile(DATASET, 5, chunk.blobName(), "removal")));
+
+            DatasetStatus status = scenario.getStatus();
 
             assertThat(status.rowCount()).isZero();
             assertThat(status.revision()).isEqualTo(revision + 1);

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.gngtree.cluster.build.publish.CodebookStore;
 import org.gngtree.cluster.build.publish.PullHints;
@@ -10,7 +11,9 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.ReplaceShard;
+import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.ReplicaHealth;
@@ -54,7 +57,7 @@ public final class ShardRebuilder {
 
     private void rebuildShard(Catalog catalog, Blob blob, String worker) {
         if (BlobKind.CODEBOOKS.matchesName(blob.name())) {
-            services.codebooks.replaceLostFile(leadership, blob);
+            services.codebooks.replaceLostFile(leadership, blob, this::requestSuccessor);
             return;
         }
         LOG.warn("Shard {} has no intact replica; rebuilding it on {}", blob.name(), worker);
@@ -79,6 +82,26 @@ public final class ShardRebuilder {
             }
             return result;
         });
+    }
+
+    /** Called for a version of which a lost index file may have had a lost codebook, and then cannot be rebuilt. See journal/K728-restored-version.md. */
+    private void requestSuccessor(Version damaged) {
+        Catalog catalog = leadership.getCatalog();
+        Dataset dataset = catalog.datasets()
+                .get(catalog.requireBuild(damaged.buildId()).specification().dataset());
+        if (dataset != null && dataset.findLatestVersion().equals(Optional.of(damaged))) {
+            AutomaticBuilds.requestBuild(
+                            catalog,
+                            dataset,
+                            damaged,
+                            services.node.scheduler().getEpochMillis(),
+                            leadership::commitCommand)
+                    .ifPresent(buildId -> LOG.warn(
+                            "Version {} of dataset {} has lost index files with their codebooks; build {} replaces it",
+                            damaged.number(),
+                            dataset.name(),
+                            buildId));
+        }
     }
 
     private void replaceShard(Blob shard, String worker, ShardResult result, ShardSummary expected) {

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A published tree. Its files belong to build {@code buildId}.
  *
- * @param provisional true if a query has submitted its build, and otherwise null; see {@link Dataset#retainVersions}
+ * @param provisional true if the cluster has submitted its build for the sake of queries, and otherwise null; see {@link Dataset#retainVersions}
  */
 public record Version(
         long number,

@@ -5,14 +5,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.BuildRequest;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.cluster.catalog.Build;
-import org.gngtree.cluster.catalog.BuildCommands;
-import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.build.AutomaticBuilds;
 import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.column.ColumnSizes;
-import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.WorkerLatencies;
@@ -61,41 +57,19 @@ public final class TailPlanner {
                 : Optional.of(new TailSearch(node, latencies, snapshot, plan, filter, deadline));
     }
 
-    /** Returns the error of the query. No build is submitted that would undo a rollback, or repeat one that has failed or was cancelled. */
+    /** Returns the error of the query. */
     private ApiException requestBuild(Snapshot snapshot, String problem) {
-        Catalog catalog = snapshot.catalog();
-        String dataset = snapshot.dataset().name();
-        Optional<Build> lastBuild = catalog.builds().values().stream()
-                .filter(build -> build.specification().dataset().equals(dataset)
-                        && build.id() >= snapshot.dataset().findFirstBuildId())
-                .reduce((_, later) -> later);
-        if (lastBuild.isPresent()
-                && lastBuild.get().state().isFinal()
-                && lastBuild.get().id() != snapshot.version().buildId()) {
-            return new ApiException(ErrorCode.CONFLICT, problem + "submit a build");
-        }
-        Optional<Long> activeBuildId =
-                lastBuild.filter(build -> !build.state().isFinal()).map(Build::id);
-        // Feature level 1 has no provisional versions, and a query must not retire another.
-        boolean hasLevel2 = catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
-        if (activeBuildId.isEmpty() && !hasLevel2 && snapshot.dataset().isRetentionFull()) {
-            return new ApiException(ErrorCode.CONFLICT, problem + "submit a build");
-        }
-        var command = BuildCommands.SubmitBuild.fromRequest(
-                "unindexed/" + snapshot.generation() + "/" + snapshot.version().number(),
-                dataset,
-                lastBuild
-                        .map(Build::specification)
-                        .map(last -> new BuildRequest(last.seed(), null, last.leafSize(), last.plan()))
-                        .orElse(new BuildRequest(null, null, null)),
-                node.scheduler().getEpochMillis());
-        long buildId = activeBuildId.orElseGet(
-                () -> node.catalogClient().submitCommand(hasLevel2 ? command.markProvisional() : command));
-        // The key can denote a build that has ended before the dataset's first file was imported.
-        Build build = node.getCatalog().builds().get(buildId);
-        if (build == null || (build.state().isFinal() && build.version() == null)) {
-            return new ApiException(ErrorCode.CONFLICT, problem + "submit a build");
-        }
-        return new ApiException(ErrorCode.UNAVAILABLE, problem + "retry when build " + buildId + " has committed");
+        return AutomaticBuilds.requestBuild(
+                        snapshot.catalog(),
+                        snapshot.dataset(),
+                        snapshot.version(),
+                        node.scheduler().getEpochMillis(),
+                        node.catalogClient()::submitCommand)
+                .map(buildId -> node.getCatalog().builds().get(buildId))
+                // The key can denote a build that has ended before the dataset's first file was imported.
+                .filter(build -> !build.state().isFinal() || build.version() != null)
+                .map(build -> new ApiException(
+                        ErrorCode.UNAVAILABLE, problem + "retry when build " + build.id() + " has committed"))
+                .orElseGet(() -> new ApiException(ErrorCode.CONFLICT, problem + "submit a build"));
     }
 }

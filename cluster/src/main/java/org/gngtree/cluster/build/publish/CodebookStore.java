@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -166,13 +167,16 @@ public final class CodebookStore {
     /**
      * Replaces the files of a version, of which {@code lost} is one, by files with the codebooks of its own index files, once all that still exist
      * have replied. The files of a running build wait for its commit, and those with the entry of a lost index file for its rebuild.
+     * If that entry is lost too, {@code onDamage} gets the version first.
      */
-    public void replaceLostFile(Leadership leadership, Blob lost) {
+    public void replaceLostFile(Leadership leadership, Blob lost, Consumer<Version> onDamage) {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Version version =
                 catalog.requireBuild(BlobNames.getOwnerId(lost.name())).version();
-        if (version == null || !catalog.blobs().containsKey(lost.name()) || hasEntryOfLostIndex(health, version)) {
+        if (version == null
+                || !catalog.blobs().containsKey(lost.name())
+                || streamEntryFiles(health, version).anyMatch(file -> !health.isLost(file))) {
             return;
         }
         List<StoredFile> stored = startFiles(catalog, version, version.buildId()).stream()
@@ -181,6 +185,9 @@ public final class CodebookStore {
         if (stored.stream()
                 .flatMap(file -> file.unreadIndexNames.stream())
                 .allMatch(name -> health.isLost(catalog.requireBlob(name)))) {
+            if (streamEntryFiles(health, version).findAny().isPresent()) {
+                onDamage.accept(version);
+            }
             List<Blob> blobs = stored.stream().map(StoredFile::blob).toList();
             List<Integer> shards =
                     IntStream.range(0, version.shardCount()).boxed().toList();
@@ -189,14 +196,14 @@ public final class CodebookStore {
         }
     }
 
-    /** Returns whether a codebook file of {@code version} that is not lost has the only copy of an index file's codebooks. */
-    private static boolean hasEntryOfLostIndex(ReplicaHealth health, Version version) {
+    /** Returns the codebook files of {@code version} that the rebuilds of its lost index files need. */
+    private static Stream<Blob> streamEntryFiles(ReplicaHealth health, Version version) {
         Catalog catalog = health.getCatalog();
         return IntStream.range(0, version.shardCount())
                 .mapToObj(catalog.getBuildKey(version.buildId())::getIndexName)
                 .filter(name -> health.isLost(catalog.requireBlob(name)))
                 .flatMap(name -> Stream.ofNullable(findForRepair(catalog, name, null)))
-                .anyMatch(parent -> !health.isLost(parent.codebooks().file));
+                .map(parent -> parent.codebooks().file);
     }
 
     private <Q, R> R callAny(List<String> workers, HedgePolicy policy, RpcMethod<Q, R> method, Q request) {
