@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ColumnValues;
+import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.api.ImportRequest;
@@ -76,7 +77,9 @@ class LostDeletionTest {
             scenario.scripted.convergence.awaitNodes();
             client.sleep(Duration.ofSeconds(20));
             Runnable restoreLog = cluster.backUpLog();
-            scenario.deletePersons("p3");
+            // A duplicate of the request would leave the file of its own attempt on other workers.
+            DeletionRequest request = new DeletionRequest(DeletionScenario.selectPersons("p3"), null);
+            client.callNode(client.drawNode(), api -> api.submitDeletion(DATASET, request, "once"));
             Catalog catalog = cluster.getCommittedCatalog();
             List<String> holders = catalog.requireBlob(catalog.requireDataset(DATASET)
                             .input()
