@@ -1,5 +1,6 @@
 package org.gngtree.cluster.storage;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,7 +31,7 @@ final class PrefetchedParts {
     }
 
     void removeParts(Predicate<String> isObsolete) {
-        for (String name : partsByName.keySet()) {
+        for (String name : List.copyOf(partsByName.keySet())) {
             if (isObsolete.test(name)) {
                 Optional.ofNullable(partsByName.remove(name)).ifPresent(part -> part.reservation.close());
             }

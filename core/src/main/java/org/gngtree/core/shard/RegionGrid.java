@@ -1,7 +1,6 @@
 package org.gngtree.core.shard;
 
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.tree.Hyperbox;
 
@@ -11,11 +10,6 @@ import org.gngtree.core.tree.Hyperbox;
  */
 record RegionGrid(Hyperbox extent) {
     private static final int MAX_CODE = 255;
-
-    /** Saves the 6 million divisions of a manifest of 2 billion rows. */
-    private static final double[] FRACTIONS = IntStream.rangeClosed(0, MAX_CODE)
-            .mapToDouble(code -> (double) code / MAX_CODE)
-            .toArray();
 
     int getRegionSize() {
         return computeRegionSize(extent.lower().length);
@@ -48,12 +42,10 @@ record RegionGrid(Hyperbox extent) {
         float[] lower = new float[extent.lower().length];
         float[] upper = new float[lower.length];
         float[] centre = new float[lower.length];
-        byte[] codes = new byte[3 * lower.length];
-        buffer.get(codes);
         for (int axis = 0; axis < lower.length; axis++) {
-            lower[axis] = decodeCoordinate(axis, Byte.toUnsignedInt(codes[3 * axis]));
-            upper[axis] = decodeCoordinate(axis, Byte.toUnsignedInt(codes[3 * axis + 1]));
-            centre[axis] = decodeCoordinate(axis, Byte.toUnsignedInt(codes[3 * axis + 2]));
+            lower[axis] = decodeCoordinate(axis, Byte.toUnsignedInt(buffer.get()));
+            upper[axis] = decodeCoordinate(axis, Byte.toUnsignedInt(buffer.get()));
+            centre[axis] = decodeCoordinate(axis, Byte.toUnsignedInt(buffer.get()));
         }
         return new Region(new Hyperbox(lower, upper), centre, buffer.getDouble());
     }
@@ -65,7 +57,7 @@ record RegionGrid(Hyperbox extent) {
 
     /** Codes 0 and 255 give the bounds of the extent exactly, which ends the searches in {@link #writeRegion}. */
     private float decodeCoordinate(int axis, int code) {
-        double fraction = FRACTIONS[code];
+        double fraction = (double) code / MAX_CODE;
         return (float) (extent.lower()[axis] * (1 - fraction) + extent.upper()[axis] * fraction);
     }
 }
