@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.tree.TreeNode;
@@ -50,6 +52,23 @@ class ManifestTest {
                     .containsOnly(shard);
         }
         assertThat(plan.getShard(UpperTree.ROOT_NODE_ID)).isEqualTo(ShardPlan.NO_SHARD);
+    }
+
+    @Test
+    void partsGiveTheFileWhateverTheOrderOfTheShards() throws IOException {
+        Manifest manifest = TestIndex.build(rows, 32, 700).manifest();
+        int shardCount = manifest.getPlan().getShardCount();
+        List<byte[]> parts = new ArrayList<>();
+        parts.add(ManifestParts.encodeTree(manifest.getUpperTree(), manifest.getPlan()));
+        // The shard is built again afterwards.
+        parts.add(ManifestParts.encodeSummaries(Map.of(0, new byte[3])));
+        for (int shard = shardCount - 1; shard >= 0; shard--) {
+            parts.add(ManifestParts.encodeSummaries(
+                    Map.of(shard, manifest.getSummary(shard).toBytes())));
+        }
+
+        assertThat(shardCount).isGreaterThan(2);
+        assertThat(ManifestParts.assembleFile(parts)).isEqualTo(manifest.toBytes());
     }
 
     @Test
