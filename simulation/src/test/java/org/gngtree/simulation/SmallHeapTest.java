@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -166,7 +167,9 @@ class SmallHeapTest {
             MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
             long servingBytes = getResidentBytes(budget);
 
-            long buildId = submitBuild(scripted, 2);
+            // A submission that is retried can return after the commit.
+            CompletableFuture<Void> rebuild =
+                    scripted.client.startTask(() -> awaitCommit(scripted, submitBuild(scripted, 2)));
             while (getResidentBytes(budget) < servingBytes * 12 / 10) {
                 scripted.client.sleep(Duration.ofMillis(1));
             }
@@ -179,7 +182,7 @@ class SmallHeapTest {
                     .close();
 
             assertThat(getResidentBytes(budget)).isGreaterThanOrEqualTo(servingBytes);
-            awaitCommit(scripted, buildId);
+            rebuild.join();
             requireAnswers(scripted, 2);
         });
     }
@@ -272,6 +275,29 @@ class SmallHeapTest {
             awaitCommit(scripted, submitBuild(scripted, 2));
 
             assertThat(finalBytes.get()).isBetween(8 * HEAP_BYTES / 3, 8 * HEAP_BYTES * 2 / 5);
+        });
+    }
+
+    /** K752: a worker's own indexes take a tenth of the heap, and its standby indexes fill their limit. */
+    @Test
+    void standbyIndexesYieldAtTheStartOfABuildAndReturnAfterIt() {
+        ScriptedCluster scripted = createCluster(3, 8 * HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 24 * TENTH_HEAP_ROW_COUNT);
+            scripted.client.sleep(Duration.ofSeconds(10));
+            MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
+            assertThat(getResidentBytes(budget)).isGreaterThan(8 * HEAP_BYTES / 5);
+            Runnable endDelay =
+                    scripted.cluster.getNetwork().delayCalls(_ -> true, "build.shard", Duration.ofSeconds(20));
+
+            long buildId = submitBuild(scripted, 2);
+            scripted.client.sleep(Duration.ofSeconds(3));
+
+            assertThat(getResidentBytes(budget)).isLessThan(8 * HEAP_BYTES / 6);
+            endDelay.run();
+            awaitCommit(scripted, buildId);
+            scripted.client.sleep(Duration.ofSeconds(10));
+            assertThat(getResidentBytes(budget)).isGreaterThan(8 * HEAP_BYTES / 5);
         });
     }
 

@@ -101,6 +101,7 @@ public final class BuildServices {
     /** Frees the memory and the scratch files of builds that have ended. */
     public void discardUnusedWorkspaces() {
         workspaces.discardUnusedWorkspaces();
+        shardBuilder.trimBlocks();
         levelTrainer.discardObsoleteSamples(node.getCatalog());
     }
 }

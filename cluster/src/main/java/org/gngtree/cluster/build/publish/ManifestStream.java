@@ -5,19 +5,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.cache.VersionLoader;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.shard.ManifestParts;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a large manifest to all nodes while its shards are built, so that the commit waits only for the last summaries. The upper tree
- * goes first, and the summaries whenever half of the remaining shards have finished. See journal/short-commit.md. Not thread-safe.
+ * goes with the first shard, and the summaries whenever half of the remaining shards have finished. See journal/short-commit.md. Not thread-safe.
  */
 final class ManifestStream implements AutoCloseable {
     private final NodeContext node;
@@ -27,7 +31,11 @@ final class ManifestStream implements AutoCloseable {
     private final int shardCount;
     private final List<BlobTransfer.Offer> offers = new ArrayList<>();
     private final Map<Integer, byte[]> unsentSummaries = new HashMap<>();
-    private byte[] unsentTree;
+    private byte[] unsentTree = {};
+
+    /** Null once the first shard has finished. */
+    private @Nullable CompletableFuture<byte[]> treeEncoding;
+
     private long unsentBytes;
 
     ManifestStream(
@@ -42,16 +50,21 @@ final class ManifestStream implements AutoCloseable {
         this.versionLoader = versionLoader;
         this.key = key;
         shardCount = plan.getShardCount();
-        unsentTree = ManifestParts.encodeTree(tree, plan);
-        unsentBytes = unsentTree.length;
-        announceFullPart();
+        treeEncoding =
+                node.scheduler().startWork(Scheduler.WorkClass.MANIFEST, () -> ManifestParts.encodeTree(tree, plan));
     }
 
     /** {@code finishedCount} includes the shard {@code shardIndex}. */
     void addSummary(int shardIndex, byte[] summary, int finishedCount) {
         unsentSummaries.put(shardIndex, summary);
         unsentBytes += summary.length;
-        if (finishedCount < shardCount && unsentSummaries.size() >= shardCount - finishedCount) {
+        boolean isFirst = treeEncoding != null;
+        if (treeEncoding != null) {
+            unsentTree = Tasks.joinUnwrapped(treeEncoding);
+            unsentBytes += unsentTree.length;
+            treeEncoding = null;
+        }
+        if (finishedCount < shardCount && (isFirst || unsentSummaries.size() >= shardCount - finishedCount)) {
             announceFullPart();
         }
     }

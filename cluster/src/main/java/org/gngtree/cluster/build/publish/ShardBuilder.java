@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.build.shuffle.Shuffle;
 import org.gngtree.cluster.build.workspace.BuildJob;
-import org.gngtree.cluster.build.workspace.RowBlockPool;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Blob;
@@ -35,6 +34,7 @@ public final class ShardBuilder {
     private final BlobStore store;
     private final Shuffle shuffle;
     private final BuildRecorder recorder;
+    private final ShardBlockPool blockPool;
     private final ShardStorer.Services storerServices;
 
     public ShardBuilder(
@@ -53,9 +53,15 @@ public final class ShardBuilder {
         this.store = store;
         this.shuffle = shuffle;
         this.recorder = recorder;
+        blockPool = new ShardBlockPool(node.memory(), node.getTaskSlotCount());
         storerServices = new ShardStorer.Services(
                 node, store, transfer, replicator, patches, codebooks, recorder, versionLoader);
         workspaces.registerHandler(ShardRequest.METHOD, this::handleRequest);
+    }
+
+    /** Releases the row blocks of earlier shards as far as other work needs their memory. Call it every few seconds. */
+    public void trimBlocks() {
+        blockPool.trimBlocks();
     }
 
     /**
@@ -105,14 +111,11 @@ public final class ShardBuilder {
                 && results.findValue(request.shardIndex()).isPresent()) {
             return stored.recordReply(request, lastReply.result);
         }
-        RowBlockPool pool = workspace.getStageState(
-                RowBlockPool.class,
-                () -> RowBlockPool.createForShards(workspace.getInput().dimension(), node.scheduler()));
         try (ShardStorer storer = new ShardStorer(storerServices, workspace.getInput(), request)) {
             ShardResult result = results.getValue(
                     request.shardIndex(),
                     () -> storer.storeShard(
-                            pool,
+                            blockPool,
                             rows -> pullRows(workspace, request, rows),
                             rows -> buildSubtrees(workspace, request, rows)));
             return request.expectedBlob() == null

@@ -11,7 +11,6 @@ import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.workspace.BuildColumns;
 import org.gngtree.cluster.build.workspace.BuildInput;
 import org.gngtree.cluster.build.workspace.BuildSizing;
-import org.gngtree.cluster.build.workspace.RowBlockPool;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.membership.NodeContext;
@@ -80,7 +79,7 @@ final class ShardStorer implements AutoCloseable {
 
     /** Has {@code puller} fill a block of {@code pool} once there is memory for the rows, and returns when the local files are durable. */
     ShardResult storeShard(
-            RowBlockPool pool, Consumer<ShardRows> puller, Function<ShardRows, List<Subtree>> subtreeBuilder) {
+            ShardBlockPool pool, Consumer<ShardRows> puller, Function<ShardRows, List<Subtree>> subtreeBuilder) {
         ParentShard parent = request.parent();
         CompletableFuture<KeptCodebooks> codebooks = parent == null
                 ? CompletableFuture.completedFuture(keptCodebooks)
@@ -142,7 +141,7 @@ final class ShardStorer implements AutoCloseable {
 
     /** Waiting for more memory while holding some could deadlock, so a task whose payloads outgrow the pool starts again with their real size. */
     private ShardSummary writeShard(
-            RowBlockPool pool, Consumer<ShardRows> puller, Function<ShardRows, List<Subtree>> subtreeBuilder) {
+            ShardBlockPool pool, Consumer<ShardRows> puller, Function<ShardRows, List<Subtree>> subtreeBuilder) {
         while (true) {
             node.memory()
                     .checkAffordable(
@@ -153,7 +152,8 @@ final class ShardStorer implements AutoCloseable {
                 request.job().checkActive(node.getCatalog());
                 TemporaryFile file = indexFile == null ? store.createTemporaryFile(expectedIndexBytes) : indexFile;
                 indexFile = file;
-                RowBlock block = pool.acquireBlock(Math.toIntExact(rowCount));
+                RowBlock block =
+                        pool.acquireBlock(input.dimension(), Math.toIntExact(rowCount), input.subtreeRowLimit());
                 ShardRows rows = new ShardRows(request.treeNodeIds(), request.specs(), block)
                         .reservePayloadsWith(
                                 byteCount -> byteCount <= payloadBytes || tryGrowPayloads(reservation, byteCount));

@@ -89,10 +89,14 @@ public final class VersionPublisher implements AutoCloseable {
                         .forkTask(() -> recorder.recordSpan(
                                 key.id(), "Load indexes", () -> versionLoader.prepareVersion(parts, shardBlobs)))
                 : null;
-        Manifest manifest = recorder.recordSpan(key.id(), "Create manifest", () -> createManifest(tree, inputChecksum));
+        Manifest manifest = recorder.recordSpan(
+                key.id(),
+                "Create manifest",
+                () -> node.scheduler()
+                        .runWork(Scheduler.WorkClass.MANIFEST, () -> createManifest(tree, inputChecksum)));
         CompletableFuture<String> treeDigest =
                 node.scheduler().startWork(Scheduler.WorkClass.MANIFEST, manifest::getTreeDigest);
-        byte[] manifestBytes = manifest.toBytes();
+        byte[] manifestBytes = node.scheduler().runWork(Scheduler.WorkClass.MANIFEST, manifest::toBytes);
         // The nodes that are still loading at the commit then read the leader's own copy.
         try (BlobTransfer.Offer offer = transfer.openOffer(key.getManifestName(), manifestBytes)) {
             Blob manifestBlob = offer.getBlob();

@@ -316,7 +316,7 @@ public final class ShardCache {
     }
 
     private long computeFreeBytes(ShardPriority priority) {
-        return priority.computeLimitBytes(node.memory()) - sumEntryBytes(priority);
+        return priority.computeLimitBytes(node.memory(), node.getCatalog()) - sumEntryBytes(priority);
     }
 
     private ShardPriority getPriority(Entry entry) {

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query.cache;
 
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 
@@ -31,9 +32,13 @@ enum ShardPriority {
     }
 
     /** Returns how many bytes the indexes of this priority and of all higher ones may take now. */
-    long computeLimitBytes(MemoryBudget memory) {
+    long computeLimitBytes(MemoryBudget memory, Catalog catalog) {
+        // Standby indexes yield to a build at its start, so that one marking cycle frees them all.
+        long yieldedBytes = this == STANDBY && catalog.findProgressingBuild().isPresent()
+                ? memory.getLimitBytes(MemoryPool.BUILD_TASKS)
+                : 0;
         return Math.min(
-                memory.getFractionBytes(maxHeapFraction),
+                memory.getFractionBytes(maxHeapFraction) - yieldedBytes,
                 memory.getShardCacheCapacity(isSearched ? MemoryPool.SERVING_FRACTION : MemoryPool.BORROWING_FRACTION));
     }
 }
