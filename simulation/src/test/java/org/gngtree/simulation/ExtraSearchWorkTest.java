@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Counts the calls that slow workers add to kNN queries, which reach nearly all of 20 workers. Each must succeed at its first attempt. */
+/** Counts the calls that slow workers add to kNN queries, which reach all of 20 workers. Each must succeed at its first attempt. */
 class ExtraSearchWorkTest {
     private static final int WORKER_COUNT = 20;
     private static final Duration QUERY_INTERVAL = Duration.ofMillis(100);
@@ -116,8 +116,8 @@ class ExtraSearchWorkTest {
         scenario.takeCallCount("query.search");
         List<CompletableFuture<Void>> queries = new ArrayList<>();
         IntStream.range(0, queryCount).forEach(id -> {
-            QueryRequest request =
-                    QueryRequest.createKnn(scripted.dataset.getRow(id), 10).withPlan(new QueryPlan(fanOut, null));
+            QueryRequest request = QueryRequest.createKnn(scripted.dataset.getRow(id), RowFileScenario.ROW_COUNT)
+                    .withPlan(new QueryPlan(fanOut, null));
             queries.add(scripted.client.startTask(
                     () -> scenario.requireAnswer(scripted.cluster.getNode("coordinator-0"), request)));
             scripted.client.sleep(interval);
