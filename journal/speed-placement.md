@@ -26,10 +26,11 @@ Both therefore pay only for the few workers that set the end.
 ## Design
 
 1. **Shares.** The leader keeps a moving average of each worker's throughput in wall time, from the passes and the phases `shards`. Each sample counts by its duration, and the median counts as one further night.
-   A factor of 2.2 restarts the average. It lives in memory: a new leader starts from even shares, and moves a few percent of the rows once.
+   A factor of 2.2 restarts the average. It lives in memory: until a new leader has its own samples, the rows that the workers hold stand in.
 2. **Loads are costs.** A received row counts twice. A new worker thus fills over several nights instead of being the last in the first.
 3. **A tolerance.** A worker sheds rows only above 1.13 times its share, and then down to 1.03. Subtrees go to a worker that has an adjacent one, so they leave in runs.
 4. **Stealing.** A shard leaves the holder of its rows only if the holder would end after the median worker, and after the thief with the import, even if all its running tasks ended now. Tasks end in bursts of three, so any less optimistic estimate steals by chance.
+   The export itself must end sooner too, so the last task stays.
 5. **Replicas.** Each request names the *laggards*, the latest 5% of the workers if they would end after 1.4 times the median, and as many with a share below 0.7. The builder picks another of its four copysets, which its later shards keep. This needs feature level 2.
 6. A live holder whose row files are replaced builds no shard, and has under half a share in the next night.
 
@@ -48,6 +49,33 @@ but its tails are longer than real ones. Means of four nights on six seeds and 4
 With a fifteenth of 400 workers at a third of their speed from one night on, that night took 104 s before, 88 with 1 to 4, and 77 with 5. A first build took 60.5, 58.4 and 56.6 s.
 On 200 workers, the runs per worker were 3.1, without the tolerance 3.8, and without the preference for adjacent subtrees 5.3. Neither changed the time.
 
+## Measured
+
+One run each, with many other changes beside these, so only the counts can be attributed.
+
+| Program | Workers | Stolen shards, % | Moved rows, % | Replication, B/row | `shards`: half, 90% and last worker, s |
+|---|--:|--:|--:|--:|---|
+| 0.5.0 | 66 | 8.2 | 11.9 | 29 | 32, 38, 45 |
+| Before this change, after a night with slow workers | 66 | 10.6, 8.5 | 17.3, 14.6 | 35, 31 | 32, 34, 36 and 29, 31, 33 |
+| The first version, after an overloaded night | 66 | 4.0, 6.5, 3.9 | 13.3, 13.6, 13.4 | 41, 38, 43 | The third: 30, 35, 37 |
+| Shrunk averages, laggards from 1.4, from a first build on | 300 | 1.4, 0.6 | 8.2, 8.7 | 39, 39 | 23, 27, 32 and 22, 25, 31 |
+
+Stolen shards are inferred from the shard numbers in the spans. **On 66 workers the phase got no shorter.** With four of them at a third of their core, a night took 69 s instead of 0.5.0's 122, together with the [replacement](holder-replacement.md) of their row files.
+
+On 300 workers, the last shard of both nights was a late export. One connection needs 4 to 5.5 s for a shard, which its idle builder then finishes in 1 s, so the rule now counts that duration. A late holder also keeps all its slots:
+in the model that left the time as it was, and stole 2.5% of the shards instead of 3.8%. Without any stealing, the model's phase took 47 s instead of 43, but its median worker ended 2 s sooner.
+
+`Place subtrees` took 0.8 to 2.6 s there, with all workers idle. Routing 26,000 centres one by one took two thirds of its processor time, and allocated about 600 MB. Siblings are now routed together. The dispatcher itself takes 0.2 ms of the leader's core per shard.
+
+**The third night on 300 workers moved 35% of the rows,** and the placement was suspected. The root had changed. Retrained locally on the same rows, it moves 0.8 to 1.1% of them to another child in most nights, but 11.3% in that one.
+
+| `manifold`, 24 nights of 0.5% | Nights in which over 5% change their child of the root | The most, % |
+|---|--:|--:|
+| 1.5B rows of the generator's seeds 1 and 0 | 1 and 9 | 11 and 21 |
+| 2B rows | 0 and 7 | 1 and 23 |
+
+No placement avoids those moves, and the tree must stay. With a stable tree, noise of 25% and 1% of the workers emptied each night, the placement moves 3.8% of the subtrees in the first night, and 1.4 to 2.4% in the next nine (`SubtreePlacementTest`).
+
 ## What failed
 
 - **Wrong guess: better placement shortens the tail.** Changes 1 to 4 move a quarter fewer rows, and leave the time as it was. Only the replicas shortened it.
@@ -57,6 +85,6 @@ On 200 workers, the runs per worker were 3.1, without the tolerance 3.8, and wit
 - **Trusting the last night.** The first average started from the held rows, and restarted at a factor of 1.65. Workers that had been slow for one night then had 4 shards, and ended after 10 of 37 s.
 - **Laggards from 1.3, up to 10%.** On the real machines, replication rose from 29-35 to 38-43 bytes per row, which costs every core about 1.3 s. That fits a list that chance kept full.
 
-**Thresholds.** Removed: two exponents and bounds of the held rows, the maximum weight, the minimum measured duration and the cost of an export in the dispatcher. Added: four of the average, the tolerance, two costs of a move, two of a laggard and two of the spared workers.
+**Thresholds.** Removed: the exponent, the maximum weight and the minimum measured duration. Added, eleven: four of the average, the tolerance, the cost of an import, the duration of an export, two of a laggard and two of the spared workers.
 
 **Tests.** `SpeedPlacementTest` counts stolen shards and replicas in the simulation. `TaskQueuesTest`, `SubtreePlacementTest` and `WorkerSharesTest` cover the rules.

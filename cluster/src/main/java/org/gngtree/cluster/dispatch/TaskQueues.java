@@ -82,8 +82,8 @@ final class TaskQueues {
         List<WorkerState> sources =
                 workers.values().stream().filter(worker -> worker.load.isSource).toList();
         if (!sources.isEmpty()) {
-            medianRemainingNanos =
-                    computeMedian(sources, worker -> worker.progress.predictNanos(worker.load.queuedWeight, 0));
+            medianRemainingNanos = computeMedian(
+                    sources, worker -> worker.progress.predictNanos((double) worker.load.queuedWeight, 0));
         }
         lateHolders = sources.stream()
                 .filter(worker -> predictMinNanos(worker) > medianRemainingNanos)
@@ -256,7 +256,7 @@ final class TaskQueues {
     /** Returns whether {@code holder} would end later than the median worker, than {@code worker} with the import of {@code task}, and than that import. */
     private boolean isWorthImporting(WorkerState worker, Task task, WorkerState holder) {
         double holderNanosPerWork = computeMinNanosPerWork(holder);
-        double ownNanos = worker.progress.predictNanos(worker.load.queuedWeight, holderNanosPerWork);
+        double ownNanos = worker.progress.predictNanos((double) worker.load.queuedWeight, holderNanosPerWork);
         double buildNanos =
                 worker.progress.predictNanos(worker.load.queuedWeight + (double) task.weight, holderNanosPerWork)
                         - ownNanos;

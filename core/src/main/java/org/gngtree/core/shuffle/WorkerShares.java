@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Weights each worker's share of a build by a moving average of its throughput in wall time, which includes its queries, its replicas and the time
@@ -18,6 +19,9 @@ public final class WorkerShares {
 
     /** The median throughput counts as a sample of this length. Two thirds of a deviation in one night are gone in the next. */
     private static final double PRIOR_SECONDS = MAX_SAMPLE_SECONDS;
+
+    /** A worker with fewer rows in relation to the median is new or has lost files, which says nothing about its speed. */
+    private static final double MIN_HELD_RATIO = 0.4;
 
     /** A sample of the maximum length restarts the average if its logarithm differs by more. A shorter one must differ by more still. */
     private static final double MAX_LOG_DEVIATION = 0.8;
@@ -66,12 +70,20 @@ public final class WorkerShares {
     /**
      * Returns the weights of {@code workers} for a {@link SubtreePlacement}. That of a median worker is about 1.
      *
+     * @param heldRowCounts the rows in each worker's row files, which stand in for the samples of earlier leaders
      * @param loadLimit see {@link #computeLoadLimit}
      */
-    public synchronized double[] computeWeights(List<String> workers, double loadLimit) {
-        Average prior = new Average(0, PRIOR_SECONDS);
-        return workers.stream()
-                .mapToDouble(worker -> Math.exp(prior.merge(averagesByWorker.getOrDefault(worker, prior)).logRatio))
+    public synchronized double[] computeWeights(List<String> workers, double[] heldRowCounts, double loadLimit) {
+        double medianRowCount = computePositiveMedian(heldRowCounts);
+        return IntStream.range(0, workers.size())
+                .mapToDouble(index -> {
+                    Average measured = averagesByWorker.getOrDefault(workers.get(index), new Average(0, 0));
+                    double heldRatio = medianRowCount > 0 ? heldRowCounts[index] / medianRowCount : 0;
+                    Average held = new Average(
+                            heldRatio < MIN_HELD_RATIO ? 0 : Math.log(heldRatio),
+                            Math.max(0, MAX_SAMPLE_SECONDS - measured.seconds));
+                    return Math.exp(new Average(0, PRIOR_SECONDS).merge(held.merge(measured)).logRatio);
+                })
                 .map(weight -> Math.min(weight, loadLimit / SubtreePlacement.MAX_LOAD_FACTOR))
                 .toArray();
     }

@@ -1,8 +1,10 @@
 package org.gngtree.core.shuffle;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,36 @@ class SubtreePlacementTest {
         assertThat(IntStream.range(1, workers.length)
                         .filter(index -> previous[index] == 3 && workers[index] != workers[index - 1]))
                 .hasSizeLessThan(15);
+    }
+
+    /** The speeds vary by a quarter from night to night, and each night another four workers lose their rows for being slow. */
+    @Test
+    void noiseAndEmptiedWorkersMoveFewRowsInEachOfTenNights() {
+        Random random = new Random(1);
+        long[] counts = random.longs(35_000, 30_000, 90_000).toArray();
+        List<String> names = IntStream.range(0, 400).mapToObj(Integer::toString).toList();
+        WorkerShares shares = new WorkerShares();
+        int[] workers = new SubtreePlacement(counts, createWeights(names.size()), LOAD_LIMIT).placeSubtrees(1);
+        for (int night = 0; night < 10; night++) {
+            shares.addSamples(names.stream()
+                    .collect(toMap(
+                            name -> name, _ -> new WorkerShares.Sample(Math.exp(random.nextGaussian() / 4), 20))));
+            int firstEmptied = 40 * night;
+            names.subList(firstEmptied, firstEmptied + 4).forEach(shares::markSlow);
+            SubtreePlacement placement = new SubtreePlacement(
+                    counts, shares.computeWeights(names, new double[names.size()], LOAD_LIMIT), LOAD_LIMIT);
+            int[] previous = workers;
+            IntStream.range(0, counts.length)
+                    .filter(subtree -> previous[subtree] < firstEmptied || previous[subtree] >= firstEmptied + 4)
+                    .forEach(subtree -> placement.addLocalRows(subtree, previous[subtree], counts[subtree] * 95 / 100));
+
+            int[] placed = placement.placeSubtrees(1);
+
+            assertThat(IntStream.range(0, counts.length).filter(subtree -> placed[subtree] != previous[subtree]))
+                    .as("subtrees that move in night %d", night)
+                    .hasSizeLessThan(counts.length * 4 / 100);
+            workers = placed;
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 /** Only the speed of the first worker varies. */
 class WorkerSharesTest {
     private static final List<String> WORKERS = List.of("worker-0", "worker-1", "worker-2", "worker-3");
+    private static final double[] EVEN_ROW_COUNTS = {100, 100, 100, 100};
 
     private final WorkerShares shares = new WorkerShares();
 
@@ -61,12 +62,20 @@ class WorkerSharesTest {
     }
 
     @Test
+    void newLeaderStartsFromTheHeldRowsOfWorkersThatAreNotNew() {
+        double[] weights = shares.computeWeights(WORKERS, new double[] {64, 100, 100, 10}, 1.3);
+
+        assertThat(weights[0]).isBetween(0.79, 0.81);
+        assertThat(weights[3]).isEqualTo(1);
+    }
+
+    @Test
     void workerWithManyShardsGetsAtMostATenthMoreRows() {
         addSamples(3, 30);
 
-        assertThat(shares.computeWeights(WORKERS, WorkerShares.computeLoadLimit(8))[0])
+        assertThat(shares.computeWeights(WORKERS, EVEN_ROW_COUNTS, WorkerShares.computeLoadLimit(8))[0])
                 .isBetween(1.2, 1.3);
-        assertThat(shares.computeWeights(WORKERS, WorkerShares.computeLoadLimit(30))[0])
+        assertThat(shares.computeWeights(WORKERS, EVEN_ROW_COUNTS, WorkerShares.computeLoadLimit(30))[0])
                 .isBetween(1.05, 1.1);
     }
 
@@ -78,6 +87,6 @@ class WorkerSharesTest {
     }
 
     private double computeWeight() {
-        return shares.computeWeights(WORKERS, 1.3)[0];
+        return shares.computeWeights(WORKERS, EVEN_ROW_COUNTS, 1.3)[0];
     }
 }

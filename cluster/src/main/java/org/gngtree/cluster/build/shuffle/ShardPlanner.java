@@ -196,7 +196,10 @@ public final class ShardPlanner {
     }
 
     private double[] computeWeights(List<String> workers) {
-        return shares.computeWeights(workers, input.computeLoadLimit(workers.size()));
+        return shares.computeWeights(
+                workers,
+                workers.stream().mapToDouble(assignment::getClusteredRowCount).toArray(),
+                input.computeLoadLimit(workers.size()));
     }
 
     private Map<String, WorkerShares.Sample> measurePass() {
