@@ -171,7 +171,8 @@ final class TileReader implements AutoCloseable {
         if (!isPacked && stage > 0 && store instanceof ColumnStore.OnHeap heap) {
             prefetchBlocks(heap.columns()[stage], getSegment().getBlockSize(stage), slices & ~loadedSlices[stage]);
         }
-        if (stage == 0 && !isShared && store.planes() instanceof NibblePlanes planes) {
+        NibblePlanes planes = store.planes();
+        if (stage == 0 && !isShared && planes != null) {
             prefetchPlanes(planes, slices & ~loadedSlices[stage]);
         }
         for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
