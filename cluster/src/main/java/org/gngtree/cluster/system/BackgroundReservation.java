@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -27,14 +29,23 @@ final class BackgroundReservation {
     /** Per core. It bounds the wait of a search. */
     private static final Duration MAX_DEBT = Duration.ofMillis(120);
 
-    static final Duration MIN_SAMPLE_INTERVAL = Duration.ofMillis(40);
+    static final Duration MIN_SAMPLE_INTERVAL = Duration.ofMillis(20);
+
+    /** A core is idle for up to this long if the background threads run out of work while searches wait. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
     private final int coreCount;
     private final LongSupplier clock;
     private final Supplier<Usage> usageSampler;
 
-    /** Fair, so that waiting slices start before new ones. Only search threads take it. */
-    private final ReentrantLock lock = new ReentrantLock(true);
+    /** Cheaper than a sample: whether any of the threads that the last one found runnable still is. */
+    private final BooleanSupplier isStillRunnable;
+
+    /** The slices of a class start in arrival order, and only the first one polls. */
+    private final Map<SearchClass, Semaphore> startPermits = new EnumMap<>(SearchClass.class);
+
+    /** Only search threads take it. */
+    private final ReentrantLock lock = new ReentrantLock();
 
     private final Condition sliceEnd = lock.newCondition();
     private final Map<SearchClass, Double> classCreditNanos = new EnumMap<>(SearchClass.class);
@@ -43,58 +54,75 @@ final class BackgroundReservation {
     private int runnableCount;
     private int sliceCount;
 
-    BackgroundReservation(int coreCount, LongSupplier clock, Supplier<Usage> usageSampler) {
+    BackgroundReservation(
+            int coreCount, LongSupplier clock, Supplier<Usage> usageSampler, BooleanSupplier isStillRunnable) {
         this.coreCount = coreCount;
         this.clock = clock;
         this.usageSampler = usageSampler;
+        this.isStillRunnable = isStillRunnable;
         sampleNanoTime = clock.getAsLong();
         creditNanos = (double) coreCount * MAX_CREDIT.toNanos();
         for (SearchClass searchClass : SearchClass.values()) {
             classCreditNanos.put(searchClass, creditNanos);
+            startPermits.put(searchClass, new Semaphore(1, /* fair= */ true));
         }
     }
 
     /** Runs {@code slice} on the calling thread as soon as the reservation allows. */
     <T> T runSlice(SearchClass searchClass, Supplier<T> slice) {
-        lock.lock();
-        try {
-            while (!canStartSlice(searchClass)) {
-                var _ = sliceEnd.awaitNanos(sampleNanoTime + MIN_SAMPLE_INTERVAL.toNanos() - clock.getAsLong());
-            }
-        } catch (InterruptedException interruption) {
-            Thread.currentThread().interrupt();
-        } finally {
-            sliceCount++;
-            lock.unlock();
-        }
+        awaitStart(searchClass);
         try {
             return slice.get();
         } finally {
             lock.lock();
             try {
                 sliceCount--;
-                sliceEnd.signal();
+                sliceEnd.signalAll();
             } finally {
                 lock.unlock();
             }
         }
     }
 
+    private void awaitStart(SearchClass searchClass) {
+        Semaphore permit = Objects.requireNonNull(startPermits.get(searchClass));
+        permit.acquireUninterruptibly();
+        lock.lock();
+        try {
+            while (!canStartSlice(searchClass)) {
+                var _ = sliceEnd.awaitNanos(POLL_INTERVAL.toNanos());
+            }
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+        } finally {
+            sliceCount++;
+            lock.unlock();
+            permit.release();
+        }
+    }
+
     /** Requires {@link #lock}, unless only one thread uses this object. */
     boolean canStartSlice(SearchClass searchClass) {
-        long elapsedNanos = clock.getAsLong() - sampleNanoTime;
         // No sample is needed before queries can have used up the credit.
-        if (elapsedNanos >= Math.max((double) MIN_SAMPLE_INTERVAL.toNanos(), creditNanos / coreCount)) {
-            sampleNanoTime += elapsedNanos;
-            updateCredits(usageSampler.get(), elapsedNanos);
+        if (clock.getAsLong() - sampleNanoTime
+                        >= Math.max((double) MIN_SAMPLE_INTERVAL.toNanos(), creditNanos / coreCount)
+                || (!isAllowed(searchClass) && !isStillRunnable.getAsBoolean())) {
+            updateCredits();
         }
+        return isAllowed(searchClass);
+    }
+
+    private boolean isAllowed(SearchClass searchClass) {
         return creditNanos > 0
                 || runnableCount == 0
                 || sliceCount + runnableCount < coreCount
                 || Objects.requireNonNull(classCreditNanos.get(searchClass)) > 0;
     }
 
-    private void updateCredits(Usage usage, long elapsedNanos) {
+    private void updateCredits() {
+        long elapsedNanos = clock.getAsLong() - sampleNanoTime;
+        sampleNanoTime += elapsedNanos;
+        Usage usage = usageSampler.get();
         runnableCount = usage.background.runnableCount();
         creditNanos = addCredit(creditNanos, 1, usage, usage.queries.totalNanos(), elapsedNanos);
         classCreditNanos.replaceAll((searchClass, credit) -> addCredit(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ final class BackgroundThreads {
     /** The processor time at the previous sample, by status file. */
     private final Map<Path, Long> tickCounts = new HashMap<>();
 
+    /** The status files of the threads that the previous sample found runnable. */
+    private final List<Path> runnableFiles = new ArrayList<>();
+
     /** Adds the thread of {@code threadDirectory}, which lies under /proc. */
     synchronized void addThread(Path threadDirectory) {
         tickCounts.putIfAbsent(threadDirectory.resolve("stat"), 0L);
@@ -30,20 +34,41 @@ final class BackgroundThreads {
 
     synchronized Usage sampleUsage() {
         long addedTickCount = 0;
-        int runnableCount = 0;
+        runnableFiles.clear();
         for (Path file : List.copyOf(tickCounts.keySet())) {
             try {
-                String status = Files.readString(file);
-                String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", SYSTEM_TIME_INDEX + 2);
+                String[] fields = readFields(file);
                 long tickCount = Long.parseLong(fields[USER_TIME_INDEX]) + Long.parseLong(fields[SYSTEM_TIME_INDEX]);
                 addedTickCount += tickCount - Objects.requireNonNull(tickCounts.put(file, tickCount));
-                runnableCount += fields[STATE_INDEX].equals("R") ? 1 : 0;
+                if (isRunnable(fields)) {
+                    runnableFiles.add(file);
+                }
             } catch (IOException exception) {
                 // The thread has ended.
                 tickCounts.remove(file);
             }
         }
-        return new Usage(addedTickCount * CLOCK_TICK.toNanos(), runnableCount);
+        return new Usage(addedTickCount * CLOCK_TICK.toNanos(), runnableFiles.size());
+    }
+
+    /** Returns whether a thread that the previous sample found runnable still is. */
+    synchronized boolean isStillRunnable() {
+        return runnableFiles.stream().anyMatch(file -> {
+            try {
+                return isRunnable(readFields(file));
+            } catch (IOException exception) {
+                return false;
+            }
+        });
+    }
+
+    private static String[] readFields(Path file) throws IOException {
+        String status = Files.readString(file);
+        return status.substring(status.lastIndexOf(')') + 2).split(" ", SYSTEM_TIME_INDEX + 2);
+    }
+
+    private static boolean isRunnable(String[] fields) {
+        return fields[STATE_INDEX].equals("R");
     }
 
     /** The processor time since the previous sample, and the number of threads that run or wait for a core. */

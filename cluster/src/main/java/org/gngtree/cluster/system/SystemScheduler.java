@@ -55,12 +55,13 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     SystemScheduler(int coreCount) {
         this.coreCount = coreCount;
+        BackgroundThreads backgroundThreads = ThreadPriority.getBackgroundThreads();
         QueryThreads queryThreads = new QueryThreads();
         backgroundReservation = new BackgroundReservation(
                 coreCount,
                 System::nanoTime,
-                () -> new BackgroundReservation.Usage(
-                        ThreadPriority.sampleBackgroundUsage(), queryThreads.sampleUsage()));
+                () -> new BackgroundReservation.Usage(backgroundThreads.sampleUsage(), queryThreads.sampleUsage()),
+                backgroundThreads::isStillRunnable);
         int threadCount = coreCount + EXTRA_QUERY_THREAD_COUNT;
         queryPool = Executors.newFixedThreadPool(threadCount, createThreadFactory(SearchClass.CHEAP.threadName));
         expensiveQueryPool =

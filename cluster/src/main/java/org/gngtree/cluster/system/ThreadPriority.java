@@ -67,9 +67,9 @@ public final class ThreadPriority {
         setNiceValue(CALLER, BATCH_QUERY_NICE_VALUE);
     }
 
-    /** Samples the threads of builds, of bulk transfers and of the compiler. */
-    static BackgroundThreads.Usage sampleBackgroundUsage() {
-        return BACKGROUND_THREADS.sampleUsage();
+    /** Returns the threads of builds, of bulk transfers and of the compiler. */
+    static BackgroundThreads getBackgroundThreads() {
+        return BACKGROUND_THREADS;
     }
 
     private static void addBackgroundThread(Path threadDirectory, int niceValue) {

@@ -106,7 +106,7 @@ class BackgroundReservationTest {
 
     @Test
     @Timeout(120)
-    void waitingSliceStartsOnceTheBuildIsNoLongerRunnable() throws InterruptedException {
+    void waitingSliceStartsBeforeTheNextSampleOnceTheBuildIsNoLongerRunnable() throws InterruptedException {
         addDebt(1);
         CountDownLatch start = new CountDownLatch(1);
         CompletableFuture<Integer> runnableCountAtStart = new CompletableFuture<>();
@@ -120,7 +120,6 @@ class BackgroundReservationTest {
         }
 
         runnableCount = 0;
-        nanoTime.addAndGet(BackgroundReservation.MIN_SAMPLE_INTERVAL.toNanos());
 
         assertThat(runnableCountAtStart.join()).isZero();
     }
@@ -133,16 +132,20 @@ class BackgroundReservationTest {
     }
 
     private BackgroundReservation createReservation(int coreCount) {
-        return new BackgroundReservation(coreCount, nanoTime::get, () -> {
-            BackgroundReservation.Usage usage = new BackgroundReservation.Usage(
-                    new BackgroundThreads.Usage(unsampledBuildNanos, runnableCount),
-                    new QueryThreads.Usage(unsampledQueryNanos, Map.copyOf(unsampledClassNanos)));
-            sampleCount++;
-            unsampledBuildNanos = 0;
-            unsampledQueryNanos = 0;
-            unsampledClassNanos.clear();
-            return usage;
-        });
+        return new BackgroundReservation(
+                coreCount,
+                nanoTime::get,
+                () -> {
+                    BackgroundReservation.Usage usage = new BackgroundReservation.Usage(
+                            new BackgroundThreads.Usage(unsampledBuildNanos, runnableCount),
+                            new QueryThreads.Usage(unsampledQueryNanos, Map.copyOf(unsampledClassNanos)));
+                    sampleCount++;
+                    unsampledBuildNanos = 0;
+                    unsampledQueryNanos = 0;
+                    unsampledClassNanos.clear();
+                    return usage;
+                },
+                () -> runnableCount > 0);
     }
 
     private boolean trySearch(SearchClass searchClass) {

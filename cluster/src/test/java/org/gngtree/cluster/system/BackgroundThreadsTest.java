@@ -34,6 +34,7 @@ class BackgroundThreadsTest {
         BackgroundThreads.Usage second = threads.sampleUsage();
 
         assertThat(first.runnableCount()).isEqualTo(1);
+        assertThat(threads.isStillRunnable()).isTrue();
         assertThat(Duration.ofNanos(first.cpuNanos())).isBetween(Duration.ofMillis(250), Duration.ofMillis(500));
         assertThat(second.cpuNanos()).isLessThan(first.cpuNanos() / 2);
     }
