@@ -66,6 +66,9 @@ Measured on one AVX2 core of the large machine with eight shards of 500,000 rows
 A row with two replicas thus takes 241 ns instead of 322. The first round, with a cold compiler, took 474 instead of 493. Large frames also bypass the 32 KiB window, which saves about
 100 requests to the disk per base (calculated). What remains are cache misses: 27 ns to gather a row, and 41 to hash and find its id.
 
+**On the real machines this gain is within the noise.** Two workers' patches took 2.6 and 1.7 s afterwards, and 1.9 to 2.6 s in six profiles before; their numbers of replicas differed.
+The transposition fell from about 0.45 to 0.14 s, but moving the words took most of that back: gathering a row costs 38 ns there, presumably for its page walk.
+
 | Not built | Reason |
 |---|---|
 | Row numbers as differences | Leaves change from night to night: the differences have 14 bits in the median, against 19. It would save half a byte |

@@ -10,4 +10,7 @@ whereas direct reads of the chunks took 0.14 s per GB (measured, profiles of thr
 | Decide per file | Queries keep single pages of every file, and lose others |
 | **Ask `mincore` for each 2 MiB, and read directly unless all of it is cached** | Chosen. The check takes about 40 µs (measured), or 0.05 s in a night |
 
-The build then loads nothing into the cache, so the rows that queries use stay there. The expected gain is 0.4 s of the core (calculated). `PartlyCachedSourceTest` counts the bytes of both ways.
+The build then loads nothing into the cache, so the rows that queries use stay there. On the same 66 machines, reading row files then took 0.17 and 0.35 s of the core in two nights, and the checks 0.07 s, against 0.86 and 0.59 s before.
+The time outside the JVM during the pass fell from 12 or 13% to 8% (measured; other changes landed between these nights).
+
+`PartlyCachedSourceTest` counts the bytes of both ways.

@@ -34,4 +34,5 @@ The figures are means of six workers' profiles of one night, which had replaced 
 | About 0.4 s in threads, timers and hand-offs | Each of 3,300 stored replies passed through a group of the scatter, two virtual threads and a disk thread | A pull adds all whole stored replies in one unit of work, and scatters only the rest. That also replaces the search for a covering reply of an avoided worker |
 | 0.25 s in `planPage` | It looked up the 65 runs of a request for each of its shards | Once per call |
 
+`PullCallTest` counts 0 reads of scratch files, against 676 to 1,756 without the resident segments (simulated, three seeds), and `SubtreeSinkTest` covers each way in which the exemption ends.
 A wrong exemption cannot give a wrong tree: a subtree with a surplus row fails its count.

@@ -2,6 +2,8 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -13,9 +15,11 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Transport;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.runtime.Machine;
@@ -27,27 +31,17 @@ import tools.jackson.databind.JsonNode;
 class PullCallTest {
     private static final int WORKER_COUNT = 10;
     private static final int DIMENSION = 32;
-    private static final ClusterSettings SETTINGS = new ClusterSettings(
-            List.of("coordinator-0"),
-            WORKER_COUNT,
-            1L << 30,
-            1 << 20,
-            32 << 10,
-            256 << 10,
-            3,
-            Duration.ofMinutes(5),
-            Duration.ofHours(1));
+    private static final int TRANSFER_BYTES = 256 << 10;
 
-    private final ScriptedCluster scripted = new ScriptedCluster(
-            this::startNode,
-            new ClusterShape(1, WORKER_COUNT, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), SETTINGS),
-            DIMENSION);
+    private ScriptedCluster scripted = createCluster(1L << 30);
 
     /** The shards that the leader has requested, each by its tree node ids. */
     private final Set<String> requestedShards = new HashSet<>();
 
     private int callCount;
     private long earlyReplyBytes;
+    private int scratchFileCount;
+    private int scratchReadCount;
 
     /** The chunk of the new rows has several kilobytes for each shard. */
     @Test
@@ -64,8 +58,38 @@ class PullCallTest {
         scripted.runScenario(() -> {
             rebuildWithNewRows();
 
-            assertThat(earlyReplyBytes).isGreaterThan(SETTINGS.transferBytes() / 8);
+            assertThat(earlyReplyBytes).isGreaterThan(TRANSFER_BYTES / 8);
         });
+    }
+
+    /** The copied rows exceed the share of this heap for whole runs. */
+    @Test
+    void fewRowsOfARunOnDiskAreServedWithoutARead() {
+        scripted = createCluster(8 << 20);
+        scripted.runScenario(() -> {
+            int shardCount = rebuildWithNewRows();
+
+            assertThat(scratchFileCount).isPositive();
+            assertThat(scratchReadCount).isLessThan(shardCount / 2);
+        });
+    }
+
+    private ScriptedCluster createCluster(long memoryBytes) {
+        ClusterSettings settings = new ClusterSettings(
+                List.of("coordinator-0"),
+                WORKER_COUNT,
+                memoryBytes,
+                1 << 20,
+                32 << 10,
+                TRANSFER_BYTES,
+                3,
+                Duration.ofMinutes(5),
+                Duration.ofHours(1));
+        return new ScriptedCluster(
+                this::startNode,
+                new ClusterShape(
+                        1, WORKER_COUNT, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings),
+                DIMENSION);
     }
 
     /** Returns the shard count. */
@@ -76,6 +100,8 @@ class PullCallTest {
         scripted.importer.uploadDistinctRows(6000);
         requestedShards.clear();
         callCount = 0;
+        scratchFileCount = 0;
+        scratchReadCount = 0;
 
         long buildId = scripted.builds.submitBuild(scripted.dataset, request);
 
@@ -93,7 +119,31 @@ class PullCallTest {
         Transport transport = new ObservedTransport(
                 runtime.transport(), (_, method, request, reply) -> recordCall(method, request, reply));
         return NodeFactory.PRODUCTION.startNode(
-                descriptor, settings, new NodeRuntime(runtime.scheduler(), transport, runtime.disk()), log);
+                descriptor,
+                settings,
+                new NodeRuntime(runtime.scheduler(), transport, observeScratchReads(Disk.class, runtime.disk())),
+                log);
+    }
+
+    /** Wraps a disk, or the source of one of its scratch files. */
+    private <T> T observeScratchReads(Class<T> type, T target) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    scratchReadCount += method.getName().equals("readFully") ? 1 : 0;
+                    try {
+                        Object result = method.invoke(target, arguments);
+                        if (result instanceof ByteSource source
+                                && method.getName().equals("openUncached")
+                                && arguments[0].toString().startsWith("tmp-")
+                                && source.getSize() == 0) {
+                            scratchFileCount++;
+                            return observeScratchReads(ByteSource.class, source);
+                        }
+                        return result;
+                    } catch (InvocationTargetException error) {
+                        throw error.getCause();
+                    }
+                }));
     }
 
     private void recordCall(String method, byte[] request, CompletableFuture<byte[]> reply) {
