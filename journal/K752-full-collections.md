@@ -12,10 +12,13 @@ The dropped block stayed on the heap while its successor was allocated. Sorts fo
 
 Standing at the threshold also made each patch's table of 36 MB start a marking cycle. A cycle takes 0.08 s of the core, and 0.06 s more in the entry barriers of compiled methods, which it arms again.
 
+**A first fix** gave a block a quarter more room and held it for 5 s, limited the indexes during a build, and raised the threshold. On 300 workers it left 4 and 8 full collections in two nights, **all of a second kind:**
+the heap held only 1.2 to 1.4 GB, but had no 19 contiguous regions for a block. Old regions, sorted runs and survivors were scattered over it.
+
 **Fix.**
 
-- A block has a quarter more room than its first shard, serves any smaller one, and is softly held for 5 s. A night allocates about one per task slot.
-- While build tasks run, the serving and upcoming indexes take at most 3/8 of the heap, and standbys yield to them. See [shard-priorities.md](shard-priorities.md).
+- `ShardBlockPool` keeps one block per task slot, large enough for any shard, **from build to build.** The first build allocates them in an empty heap. They are dropped only while the pools need their memory.
+- While build tasks run, the serving and upcoming indexes take at most 3/8 of the heap. Standby indexes yield an eighth of the heap at a build's start, instead of one at a time. See [shard-priorities.md](shard-priorities.md).
 - Marking starts at 70% instead of 65%.
 
 Measured on 66 workers with 5M rows each, per night. The programs ran in this order, and differ in other changes too.
@@ -24,11 +27,12 @@ Measured on 66 workers with 5M rows each, per night. The programs ran in this or
 |---|---|---|---|---|
 | 0.5.0 | 8.0, 7.6 | 0.7, 0.6 | 2, 5 | 0, 1 |
 | The priorities alone, with a third of the heap for standbys | 9.2, 8.7, 8.6, 9.3, 9.3 | 0.8 to 0.9 | 6, 0, 0, 1, 0 | 1, 0, 0, 0, 0 |
-| **The fix** | 6.5, 5.7 | 0.6, 0.5 | 0, 1 | 0, 0 |
+| The first fix | 6.5, 5.7 | 0.6, 0.5 | 0, 1 | 0, 0 |
 
-LARGE
+On the 300 workers the first fix had 7.3 and 8.5 cycles, with 0.9 and 1.0 s. The final fix came after that run.
 
-**Cost.** A worker's two blocks take 66 MB more, which no pool counts. With 10M rows, the commit loads about 12 indexes from the disk.
+**Cost.** A worker's two blocks keep 330 MB of its heap, which no pool counts while they are free. A hedge during a night may wait for its index. With 10M rows, the commit loads about 12 indexes from the disk.
+Both versions then need the blocks' memory, so the next night allocates them again, and may still meet a full collection.
 
 ## Other collectors and options
 
@@ -46,8 +50,20 @@ G1's pauses are short already, so the concurrent collectors only add work. The t
 Two workers at half that scale, in their second and third night, gained nothing from further options. The default had 2 and 2 marking cycles, with 130 and 126 ms of pauses.
 Larger survivor spaces (`SurvivorRatio=3`, `MaxTenuringThreshold=3`) had 1 and 2, with 177 and 175 ms. Marking from 76% had 2 and 1, with 161 and 174 ms, and leaves less room for a burst.
 
+The 300 workers ran four sets of options side by side, 75 each. The figures are a worker's seconds in the first build and two nights; a total has a standard error of 0.2 to 0.3.
+
+| Options | Whole JVM | Optimizing compiler | Searches, in the nights |
+|---|---|---|---|
+| As before | 35.4, 22.6, 21.4 | 7.7, 4.1, 1.9 | 1.72, 1.60 |
+| **Transparent huge pages** | 35.4, 22.1, 20.9 | 7.8, 4.2, 2.0 | 1.59, 1.47 |
+| Four times the optimizing compiler's thresholds | 35.0, 22.8, 21.8 | 6.4, 4.0, 2.2 | 1.72, 1.63 |
+| Half the inlining limits | 33.7, 21.7, 21.4 | 5.6, 2.9, 1.3 | 1.78, 1.75 |
+
+Huge pages are now the default where the heap is touched at the start; [without that](direct-io.md) they had been slower. Less inlining saves compilation once, and slows every later night and query.
+
 **Wrong guess.** I expected the collector to be most of the JVM's 9 s. On the 66 workers it had 1.0 s, and the entry barriers 0.6. The optimizing compiler had 8.7, 2.5 and 1.0 s in the first three nights after a start, and the virtual
 threads and disk threads 2.5 s, which is the build's own work. Write barriers, page faults (0.13 s) and deoptimization were negligible.
 
-**Tests.** `RowBlockPoolTest` checks that unequal shards share a block, and that it outlasts a collection. `SmallHeapTest.indexesLeaveRoomWhileABuildTaskRuns` checks the limit. All three failed without the fix.
+**Tests.** `ShardBlockPoolTest` checks that unequal shards share a block, and that it outlasts collections. `SmallHeapTest.indexesLeaveRoomWhileABuildTaskRuns` and
+`standbyIndexesYieldAtTheStartOfABuildAndReturnAfterIt` check the limits. Each failed with its mechanism disabled.
 No test counts full collections, which depend on timing.

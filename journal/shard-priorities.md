@@ -15,7 +15,7 @@ An index has one of four `ShardPriority` values. The indexes of a priority get w
 | Serving | 3/7 of the heap | loses its codes, least recently used first |
 | Upcoming | 5/8, less the other pools; it is loaded only up to 3/8 while build tasks run | is evicted, and loaded once the worker has no task |
 | Requested in the last minute: a standby, or of an older version | 5/8; it yields to a build only above 13/16 | loses its codes |
-| Standby | 9/32 | is evicted |
+| Standby | 9/32, and 5/32 while a build runs | is evicted |
 
 The substitute of a dead or slow worker has rank 0 for those shards, so they are serving. A hedged standby stays for a minute instead of 2 s, and loses its codes instead of being evicted, so it is read at most once a minute.
 Standby loads have their own permits and run at the standby searches' priority.

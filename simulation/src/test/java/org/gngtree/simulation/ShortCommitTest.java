@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -66,7 +67,10 @@ class ShortCommitTest {
             assertThat(build.phaseSeconds().get("commit")).isLessThan(10);
             assertThat(hasManifest(LEAF_WORKER)).isFalse();
             assertThat(getManifest().replicas()).hasSize(3).allMatch(this::hasManifest);
-            assertThat(scenario.getIndexBlob(0).replicas()).hasSize(3);
+            assertThat(cluster.getCommittedCatalog().blobs().values())
+                    .as("the late node keeps its replicas")
+                    .anyMatch(blob -> BlobKind.INDEX.matchesName(blob.name())
+                            && blob.replicas().contains(LEAF_WORKER));
         });
     }
 

@@ -84,10 +84,10 @@ final class ManifestStream implements AutoCloseable {
 
     /** A part below the size of one piece would cost every node more calls than it saves. */
     private void announceFullPart() {
-        if (unsentBytes >= ManifestCache.getPieceBytes(node.settings()) && versionLoader.canPrepareVersion()) {
+        if (unsentBytes >= ManifestCache.getPieceBytes(node.settings()) && versionLoader.canPrefetchManifest()) {
             offerPart();
             List<Blob> parts = listParts();
-            node.scheduler().startThread(() -> versionLoader.prepareVersion(parts, List.of()));
+            node.scheduler().startThread(() -> versionLoader.prefetchManifest(parts));
         }
     }
 

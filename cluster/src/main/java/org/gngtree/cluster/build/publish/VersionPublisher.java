@@ -84,11 +84,6 @@ public final class VersionPublisher implements AutoCloseable {
     public boolean tryPublishVersion(UpperTree tree, InputChecksum inputChecksum) {
         List<Blob> shardBlobs = shards.listBlobs();
         List<Blob> parts = Objects.requireNonNull(stream).finishParts();
-        CompletableFuture<Map<String, Set<String>>> preparation = versionLoader.canPrepareVersion()
-                ? node.tasks()
-                        .forkTask(() -> recorder.recordSpan(
-                                key.id(), "Load indexes", () -> versionLoader.prepareVersion(parts, shardBlobs)))
-                : null;
         Manifest manifest = recorder.recordSpan(
                 key.id(),
                 "Create manifest",
@@ -101,25 +96,17 @@ public final class VersionPublisher implements AutoCloseable {
         try (BlobTransfer.Offer offer = transfer.openOffer(key.getManifestName(), manifestBytes)) {
             Blob manifestBlob = offer.getBlob();
             Map<String, Set<String>> blobNamesByNode = recorder.recordSpan(
-                    key.id(),
-                    "Load version",
-                    () -> preparation == null
-                            ? versionLoader.loadVersion(manifestBlob, shardBlobs)
-                            : versionLoader.loadManifest(manifestBlob, parts, shardBlobs));
+                    key.id(), "Load version", () -> versionLoader.loadVersion(manifestBlob, parts, shardBlobs));
             Blob replicatedManifest = chooseManifestReplicas(manifestBlob, blobNamesByNode)
                     .orElseGet(() -> replicator.replicateBytes(manifestBlob.name(), manifestBytes));
-            return tryCommitVersion(
-                    Tasks.joinUnwrapped(treeDigest),
-                    replicatedManifest,
-                    shardBlobs,
-                    preparation == null ? blobNamesByNode : Tasks.joinUnwrapped(preparation));
+            return tryCommitVersion(Tasks.joinUnwrapped(treeDigest), replicatedManifest, shardBlobs, blobNamesByNode);
         }
     }
 
     private boolean tryCommitVersion(
-            String treeDigest, Blob manifestBlob, List<Blob> shardBlobs, Map<String, Set<String>> indexNamesByNode) {
+            String treeDigest, Blob manifestBlob, List<Blob> shardBlobs, Map<String, Set<String>> blobNamesByNode) {
         Catalog catalog = leadership.getCatalog();
-        Confirmations confirmations = Confirmations.create(catalog, indexNamesByNode);
+        Confirmations confirmations = Confirmations.create(catalog, blobNamesByNode);
         Placement placement = replicator.getPlacement(catalog);
         List<Blob> confirmedShards =
                 shardBlobs.stream().map(confirmations::keepConfirmedReplicas).toList();

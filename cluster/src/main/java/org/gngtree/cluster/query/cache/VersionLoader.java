@@ -42,6 +42,10 @@ public final class VersionLoader {
     private static final HedgePolicy STRAGGLER_POLICY =
             new HedgePolicy(Duration.ofSeconds(15), 4, Duration.ofMinutes(5));
 
+    /** For the nodes that confirm only their index files. They are too few to have a median. */
+    private static final HedgePolicy LATE_NODE_POLICY =
+            new HedgePolicy(STRAGGLER_POLICY.minDelay(), 1, STRAGGLER_POLICY.minDelay());
+
     /**
      * A worker confirms its durable files after this long, even while it still preloads them. A straggler's files would be copied to other
      * workers, which have no row files.
@@ -80,44 +84,50 @@ public final class VersionLoader {
         });
     }
 
-    /** Returns whether every node knows {@link #prepareVersion}. */
-    public boolean canPrepareVersion() {
+    /** Returns whether every node knows the parts of manifests. */
+    public boolean canPrefetchManifest() {
         return node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
     }
 
+    /** Has all nodes start to fetch the {@code parts} of a manifest. */
+    public void prefetchManifest(List<Blob> parts) {
+        List<String> names = listLiveNodes();
+        callNodes(STRAGGLER_POLICY, names, names.size(), PREPARE, _ -> new PrepareRequest(parts, List.of()));
+    }
+
     /**
-     * Has all nodes start to fetch {@code manifestParts}, and loads each index on its first healthy replica. Returns the index files that
+     * Loads each index on its first healthy replica, and the manifest on nearly all nodes, from {@code parts} if there are any. Returns the files that
      * each node confirms.
      */
-    public Map<String, Set<String>> prepareVersion(List<Blob> manifestParts, List<Blob> shardBlobs) {
+    public Map<String, Set<String>> loadVersion(Blob manifest, List<Blob> parts, List<Blob> shardBlobs) {
         Map<String, List<Blob>> shardsByNode = groupByReplica(shardBlobs);
-        List<String> names = listLoadingNodes(shardsByNode);
-        return collectNames(callNodes(
+        // A slow worker without a replica has nothing to confirm, and loads the manifest after the commit.
+        List<String> names = listLiveNodes().stream()
+                .filter(name -> !node.catalogClient().isSlow(name) || shardsByNode.containsKey(name))
+                .toList();
+        boolean hasLevel2 = canPrefetchManifest();
+        int sufficientCount = names.size() - (hasLevel2 ? names.size() / NODES_PER_LATE_MANIFEST : 0);
+        SortedMap<String, LoadReply> replies = callNodes(
+                STRAGGLER_POLICY,
                 names,
-                names.size(),
-                PREPARE,
-                name -> new PrepareRequest(manifestParts, shardsByNode.getOrDefault(name, List.of()))));
-    }
-
-    /** Loads {@code manifest} on nearly all nodes, from {@code parts} if there are any. Returns the files that each node confirms. */
-    public Map<String, Set<String>> loadManifest(Blob manifest, List<Blob> parts, List<Blob> shardBlobs) {
-        List<String> names = listLoadingNodes(groupByReplica(shardBlobs));
-        return collectNames(callNodes(
-                names,
-                names.size() - names.size() / NODES_PER_LATE_MANIFEST,
+                sufficientCount,
                 LOAD,
-                _ -> new LoadRequest(manifest, List.of(), parts)));
-    }
-
-    /** Does the work of {@link #prepareVersion} and {@link #loadManifest} in one call, which every feature level has. */
-    public Map<String, Set<String>> loadVersion(Blob manifest, List<Blob> shardBlobs) {
-        Map<String, List<Blob>> shardsByNode = groupByReplica(shardBlobs);
-        List<String> names = listLoadingNodes(shardsByNode);
-        return collectNames(callNodes(
-                names,
-                names.size(),
-                LOAD,
-                name -> new LoadRequest(manifest, shardsByNode.getOrDefault(name, List.of()), null)));
+                name -> new LoadRequest(
+                        manifest, shardsByNode.getOrDefault(name, List.of()), hasLevel2 ? parts : null));
+        if (replies.size() >= sufficientCount) {
+            List<String> lateNames = names.stream()
+                    .filter(name -> !replies.containsKey(name) && shardsByNode.containsKey(name))
+                    .toList();
+            replies.putAll(callNodes(
+                    LATE_NODE_POLICY,
+                    lateNames,
+                    lateNames.size(),
+                    PREPARE,
+                    name -> new PrepareRequest(List.of(), shardsByNode.getOrDefault(name, List.of()))));
+        }
+        Map<String, Set<String>> confirmedNames = new TreeMap<>();
+        replies.forEach((name, reply) -> confirmedNames.put(name, reply.names()));
+        return confirmedNames;
     }
 
     private static Map<String, List<Blob>> groupByReplica(List<Blob> blobs) {
@@ -129,20 +139,6 @@ public final class VersionLoader {
                             .add(blob));
         }
         return blobsByNode;
-    }
-
-    /** A slow worker without a replica has nothing to confirm, and loads the manifest after the commit. */
-    private List<String> listLoadingNodes(Map<String, List<Blob>> shardsByNode) {
-        return listLiveNodes().stream()
-                .filter(name ->
-                        !node.catalogClient().isSlow(name) || shardsByNode.containsKey(name) || shardsByNode.isEmpty())
-                .toList();
-    }
-
-    private static Map<String, Set<String>> collectNames(Map<String, LoadReply> replies) {
-        Map<String, Set<String>> namesByNode = new TreeMap<>();
-        replies.forEach((name, reply) -> namesByNode.put(name, reply.names()));
-        return namesByNode;
     }
 
     /** Has this worker prepare shard {@code name}, which it is building, to answer queries from the switch on. */
@@ -169,7 +165,7 @@ public final class VersionLoader {
                         node.tasks().forkTask(() -> node.rpc().callNode(member.descriptor(), ACTIVATE, revision)))
                 .map(call -> node.tasks().forkTask(() -> node.tasks().awaitDone(call, DOWN_NODE_TIMEOUT)))
                 .toList();
-        callNodes(liveNames, liveNames.size(), ACTIVATE, name -> revision);
+        callNodes(STRAGGLER_POLICY, liveNames, liveNames.size(), ACTIVATE, name -> revision);
         downNodeWaits.forEach(CompletableFuture::join);
     }
 
@@ -194,10 +190,14 @@ public final class VersionLoader {
     }
 
     private <Q, R> SortedMap<String, R> callNodes(
-            List<String> names, int sufficientCount, RpcMethod<Q, R> method, Function<String, Q> requestFunction) {
+            HedgePolicy policy,
+            List<String> names,
+            int sufficientCount,
+            RpcMethod<Q, R> method,
+            Function<String, Q> requestFunction) {
         return Broadcast.callEach(
                 node.scheduler(),
-                STRAGGLER_POLICY,
+                policy,
                 names,
                 sufficientCount,
                 name -> node.peers().callNode(name, method, requestFunction.apply(name)));
