@@ -83,6 +83,15 @@ class ReplacementPolicyTest {
         assertThat(policy.listBackloggedHolders(HOLDERS)).isEqualTo(isReplaced ? Set.of("worker-0") : Set.of());
     }
 
+    /** The figures are those of a healthy one among 300 workers. */
+    @Test
+    void passKeepsAHolderWhoseSlicesAreSlowerThanItsProgress() {
+        Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), 3);
+        progress.put("worker-0", new HolderProgress(toNanos(4), 56, 80, toNanos(9)));
+
+        assertThat(policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(4))).isFalse();
+    }
+
     @Test
     void passReplacesNoHolderUntilHalfHaveFinished() {
         Map<String, HolderProgress> progress = createFinishedPass(49, 6);
