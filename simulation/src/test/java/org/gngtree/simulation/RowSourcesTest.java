@@ -135,6 +135,32 @@ class RowSourcesTest {
         });
     }
 
+    /** The pass of the earlier term is still waiting for the holder, and can no longer commit a replacement. */
+    @Test
+    void leaderThatIsElectedAgainDuringThePassReplacesRowFiles() {
+        runChecks(() -> {
+            cluster.getNetwork().delayCalls(_ -> true, "build.sort-row-files", Duration.ofSeconds(30));
+            long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
+            scripted.convergence.waitUntilResolved(
+                    "the pass",
+                    () -> scripted.builds.getStatus(buildId).phase().equals("partition") ? null : "it has not begun");
+            Machine leader = cluster.getLogGroup().findLeader();
+            do {
+                cluster.getLogGroup().deposeLeader();
+                while (cluster.getLogGroup().findLeader() == null) {
+                    scripted.client.sleep(Duration.ofMillis(1));
+                }
+            } while (!Objects.equals(cluster.getLogGroup().findLeader(), leader));
+            cluster.getNode(scenario.getIndexBlob(0).replicas().getFirst())
+                    .getMachine()
+                    .killProcess();
+
+            scripted.convergence.runWithDeadline("build-commits", () -> scripted.builds.awaitBuild(buildId));
+
+            assertThat(scripted.builds.getStatus(buildId).rowFileRowCount()).isBetween(ROW_COUNT / 2L, ROW_COUNT - 1L);
+        });
+    }
+
     @Test
     void lossOfMostRowFilesMakesTheBuildReadTheChunks() {
         runChecks(() -> {

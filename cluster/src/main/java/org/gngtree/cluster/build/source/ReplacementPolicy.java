@@ -90,7 +90,8 @@ final class ReplacementPolicy {
         Map<String, Double> delaysByHolder = new TreeMap<>();
         progressByHolder.forEach((holder, progress) -> {
             double steadyNanos = usualReadNanos == 0 ? 0 : passNanos * (progress.readNanos() / usualReadNanos);
-            double passDelayNanos = steadyNanos * (progress.sliceCount() - progress.finishedCount()) / progress.sliceCount();
+            double passDelayNanos =
+                    steadyNanos * (progress.sliceCount() - progress.finishedCount()) / progress.sliceCount();
             // A pause raises the second estimate, and work other than reading distorts the first.
             double nanos = Math.min(steadyNanos, progress.elapsedNanos() + passDelayNanos);
             double shardDelayNanos = SHARDS_DURATION_RATIO * (MoveCosts.EXPORT_COST * nanos - usualNanos);

@@ -12,6 +12,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
@@ -89,8 +91,11 @@ public final class SourcePlanner {
         node.tasks().awaitDone(startDecision(), MAX_DECISION_WAIT);
     }
 
-    /** Replaces the holders whose progress in the pass is too slow. {@code progressByHolder} may omit some of the {@code holderCount} holders. */
+    /** Replaces the holders whose progress in the pass is too slow. {@code progressByHolder} may omit some of the {@code holderCount} holders. Throws if the term has ended. */
     public void monitorPass(Map<String, HolderProgress> progressByHolder, int holderCount, Duration elapsed) {
+        if (!leadership.isCurrent()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "build " + buildId + " has another leader");
+        }
         if (policy.recordPassProgress(progressByHolder, holderCount, elapsed) && !isScanning()) {
             var _ = startDecision();
         }

@@ -89,7 +89,8 @@ class ReplacementPolicyTest {
         Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), 3);
         progress.put("worker-0", new HolderProgress(toNanos(4), 56, 80, toNanos(9)));
 
-        assertThat(policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(4))).isFalse();
+        assertThat(policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(4)))
+                .isFalse();
     }
 
     @Test
