@@ -160,8 +160,9 @@ final class RowFileSorter {
             progressByHolder.values().stream()
                     .filter(HolderProgress::hasFinished)
                     .forEach(progress -> durations.addNanos(progress.elapsedNanos()));
-            List<String> lateHolders = calls.keySet().stream()
-                    .filter(holder -> !calls.get(holder).isDone())
+            List<String> lateHolders = calls.entrySet().stream()
+                    .filter(call -> !call.getValue().isDone())
+                    .map(Map.Entry::getKey)
                     .toList();
             Duration elapsed = node.tasks().getElapsed(startNanoTime);
             if (elapsed.toNanos() > HedgePolicy.OVERDUE.getDelayNanos(durations, calls.size())) {
