@@ -21,12 +21,13 @@ A burst of 40 probes makes at most one call per worker and step, every 10 s: und
 
 | Change | Gain by itself |
 |---|---|
-| **Relays by the golden ratio of the node's index.** The index modulo 20 has three values for 60 evenly spaced nodes of 400, so those 60 also relayed every query | The busiest relay serves at most 7 receiving nodes instead of 20 (counted). That was about 140 calls a second on one core |
+| **Relays by the golden ratio of the node's index.** The index modulo 20 has three values for 60 evenly spaced nodes of 400, so those 60 also relayed every query | The busiest relay serves at most 7 receiving nodes instead of 20 (counted). That had been about 150 calls a second on one core (calculated) |
 | **Neighbouring subtrees on one worker.** Siblings are ordered along a nearest-neighbour path | 136 workers instead of 149, and 14 groups instead of 15 (counted, 200 probes with an assumed bound). Only a build without row files places everything anew |
 | **The nearest workers first,** for a single kNN query during a build | 148 calls instead of 183, and 730 shards instead of 1,000 (below). In the simulation, 468 calls instead of 778 |
 | **No ping to a peer that has replied within 10 s** | Without it, the spread relays would add 8 pings per query (calculated) |
 
-None was timed by itself on separate machines. On 66 workers a query reaches 64, so they cannot show these gains.
+None was timed by itself on separate machines. On 66 workers a query reaches 64, so they cannot show these gains. On 300 workers with 1.5 billion rows and all four, the median single query reached
+127 workers during a night and 159 before it, presumably owing to the nearest workers. Four nights without a fault had a p99 of 0.58, 1.06, 2.12 and, with prints, 0.94 s (measured; the third moved 35% of the rows).
 
 ## A tighter bound
 
@@ -41,7 +42,7 @@ The bounds are those of the 10th neighbour among 200 million generated rows, whi
 | The same for 16; for 32 | 1.01; 1.00 | 126; 125 | 19; 20 | 708; 704 |
 | The true bound for free | 1 | 124 | 15 | 692 |
 
-The chosen step costs a round trip, of about the seed's 13 to 21 ms on 66 workers (not measured). An idle cluster therefore omits it, and so does a burst, whose latency is the p99.
+The chosen step costs a round trip, of about 30 ms during a night on 300 workers, judging by the medians of the steps. An idle cluster therefore omits it, and so does a burst, whose latency is the p99.
 
 **What stands in the way.** Even the true bound leaves 124 workers, because the ball does intersect their cells. Calls cannot fall by more than a third without a smaller cluster or an inexact answer.
 

@@ -11,13 +11,13 @@ A caller reports a worker whose kNN search needs a progress check, after at leas
 |---|---|
 | A worker is late in a period if it has three times the mean worker's reports | In a general overload, moving searches only adds work |
 | Once its late periods exceed the others by four, each further one sheds a quarter of its shards | The reports of one pause span up to three periods |
-| A quarter returns after 30 s without that, and the quarters are fixed by the index's name | The substitutes know their shards from the heartbeat reply, and keep those indexes as serving ones |
+| The first quarter returns after 30 s without that, and the others six periods apart. The quarters are fixed by the index's name | The substitutes know their shards from the heartbeat reply, and keep those indexes as serving ones |
 | All workers together shed the shards of a tenth of the workers at most, or of one | A substitute's search costs more |
 | A worker that counts as slow and is late sheds all at once | As in 0.5.0 |
 
 A worker that sheds anything is also the last choice as a relay and for measurements. Below feature level 2 the heartbeat reply has no quarters, so a worker keeps its searches until it has reached all four.
 
-The class has five numeric constants, and `SlowSearchNodes` had two. The thresholds of `Scatter` and `HedgePolicy` remain, so **this work did not reduce their number.**
+The class has six numeric constants, and `SlowSearchNodes` had two. The thresholds of `Scatter` and `HedgePolicy` remain, so **this work did not reduce their number.**
 
 ## Results
 
@@ -34,6 +34,13 @@ With two blocked workers, the p99 of the first 10 s was 500 to 991 ms before and
 
 On 66 separate workers with 5M rows each, of which four had a third of their core, a night's p99 was 1.05 s against 1.94 s with 0.5.0 (measured once each). The leader shed nothing there, because those workers still answered
 within 300 ms. So that gain is due to other changes, and **that run says nothing about shedding.**
+
+On 300 separate workers, two nights without a fault shed nothing. In a third, which moved 35% of the rows and saturated the cores, seven late workers shed 1 to 3 quarters each and a slow one all; its p99 was 2.1 s.
+The latency had risen before the first of those seven, but whether shedding helped or harmed is not known. A night that lost 15 workers and the leader had 1.9 s, and no failed query (measured once each, before the two corrections).
+
+**At first each quarter took 30 s to return.** `BusyWorkerTest.probeOfOverASecondMarksAWorkerAsSlowUnlessItIsBusy` then failed on three of six seeds, because a recovered worker still had no search after a minute.
+
+**Limit.** A worker that gets less than about one search a second is reported too seldom to shed, unless it counts as slow.
 
 ## Options not built
 

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /**
  * Decides how many quarters of each worker's shards are searched on other replicas. A worker sheds one more quarter in each late period while
- * most recent ones were late, and takes one back after a long time without that, so its substitutes keep their indexes. A worker that counts as slow and has
+ * most recent ones were late, and takes them back one by one after a long time without that, so its substitutes keep their indexes. A worker that counts as slow and has
  * late searches sheds all. See journal/search-shedding.md. Not thread-safe.
  */
 final class SearchShedding {
@@ -22,6 +22,9 @@ final class SearchShedding {
     private static final int MIN_LATE_PERIOD_COUNT = 4;
 
     private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** The periods between the returns of two quarters, which suffice to show that the first was too early. */
+    private static final int RETURN_PERIOD_COUNT = MIN_LATE_PERIOD_COUNT + 2;
 
     /** A search on a substitute costs more, so all workers together shed at most the shards of one in this many, or of one. */
     private static final int WORKERS_PER_SHEDDING_WORKER = 10;
@@ -87,6 +90,7 @@ final class SearchShedding {
         private int shedQuarterCount;
         private int latePeriodCount;
         private long recoveryStartNanoTime;
+        private int periodsUntilReturn;
 
         Worker(long nanoTime) {
             recoveryStartNanoTime = nanoTime;
@@ -95,14 +99,15 @@ final class SearchShedding {
         /** Returns the change of {@link #shedQuarterCount} that the last period calls for. */
         int computeStep(boolean isLate, boolean isSlow, long nanoTime) {
             latePeriodCount = Math.clamp(latePeriodCount + (isLate ? 1 : -1), 0, MIN_LATE_PERIOD_COUNT);
+            periodsUntilReturn--;
             if (isSlow || latePeriodCount == MIN_LATE_PERIOD_COUNT) {
                 recoveryStartNanoTime = nanoTime;
                 return isSlow ? QUARTER_COUNT : 1;
             }
-            if (isLate || nanoTime - recoveryStartNanoTime < RECOVERY_NANOS) {
+            if (isLate || periodsUntilReturn > 0 || nanoTime - recoveryStartNanoTime < RECOVERY_NANOS) {
                 return 0;
             }
-            recoveryStartNanoTime = nanoTime;
+            periodsUntilReturn = RETURN_PERIOD_COUNT;
             return -1;
         }
     }

@@ -23,8 +23,18 @@ class SearchSheddingTest {
         assertThat(runPeriods(5, Set.of(WORKER))).isEqualTo(Map.of(WORKER, 2));
         assertThat(runPeriods(29, Set.of())).isEqualTo(Map.of(WORKER, 2));
         assertThat(runPeriods(1, Set.of())).isEqualTo(Map.of(WORKER, 1));
-        assertThat(runPeriods(30, Set.of())).isEmpty();
+        assertThat(runPeriods(5, Set.of())).isEqualTo(Map.of(WORKER, 1));
+        assertThat(runPeriods(1, Set.of())).isEmpty();
         assertThat(runPeriods(100, Set.of(WORKER))).isEqualTo(Map.of(WORKER, 4));
+    }
+
+    @Test
+    void workerThatIsLateAgainAfterAReturnKeepsItsOtherQuartersShed() {
+        runPeriods(10, Set.of(WORKER));
+        assertThat(runPeriods(30, Set.of())).isEqualTo(Map.of(WORKER, 3));
+
+        assertThat(runPeriods(4, Set.of(WORKER))).isEqualTo(Map.of(WORKER, 4));
+        assertThat(runPeriods(29, Set.of())).isEqualTo(Map.of(WORKER, 4));
     }
 
     @Test
