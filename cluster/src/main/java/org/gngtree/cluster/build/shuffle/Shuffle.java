@@ -31,7 +31,7 @@ public final class Shuffle {
         scanner = new ReplacementScanner(node, workspaces, batchSorter);
         rowFileSorter = new RowFileSorter(node, workspaces, batchSorter);
         PeerConnector connector = new PeerConnector(node);
-        workspaces.addStartListener(_ -> connector.openConnections());
+        workspaces.addStartListener(connector::openConnections);
     }
 
     /**

@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.io.RowPacker;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pulls the samples of some tasks from all chunk slices, with one call per worker, and fails over between their replicas. It keeps the
@@ -27,6 +30,9 @@ final class SamplePull {
     /** Guarded by this object. */
     private final long[] nextIds;
 
+    /** Null below feature level 2. Only the holder of {@link #sinkPermit} uses it. */
+    private final @Nullable RowPacker packer;
+
     private volatile boolean hasEnded;
 
     private SamplePull(NodeContext node, Workspace workspace, TaskRange tasks, Consumer<SamplePiece> sink) {
@@ -34,6 +40,7 @@ final class SamplePull {
         this.tasks = tasks.forwardFrom(node.getName());
         this.dimension = workspace.getInput().dimension();
         this.sink = sink;
+        this.packer = node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? new RowPacker() : null;
         this.nextIds = new long[workspace.getInput().partitions().size()];
     }
 
@@ -70,7 +77,8 @@ final class SamplePull {
         return new SampleSource.Request(
                 tasks,
                 missing,
-                missing.stream().mapToLong(index -> nextIds[index]).toArray());
+                missing.stream().mapToLong(index -> nextIds[index]).toArray(),
+                packer == null ? null : true);
     }
 
     /** On a virtual thread, the sink would delay the queries that share its carrier. */
@@ -82,7 +90,7 @@ final class SamplePull {
                         consumePiece(
                                 request.sliceIndexes().get(index),
                                 request.minIds()[index],
-                                SamplePiece.readFrom(reply, dimension));
+                                SamplePiece.readFrom(reply, dimension, packer));
                     }
                     return true;
                 }));

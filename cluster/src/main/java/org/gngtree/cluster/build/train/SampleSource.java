@@ -12,6 +12,8 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.core.io.RowPacker;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the samples of this worker's chunk slices. A reply has one {@link SamplePiece} for each of the first slices of its request. */
 final class SampleSource {
@@ -51,24 +53,35 @@ final class SampleSource {
                         COPY_COUNT
                                 * BuildSizing.estimateEncodedBytes(
                                         spareRowCount, workspace.getInput().dimension()))) {
-            List<SamplePiece> pieces = new ArrayList<>();
+            RowPacker packer = Boolean.TRUE.equals(request.packsRows) ? new RowPacker() : null;
+            List<byte[]> pieces = new ArrayList<>();
             for (int index = 0; index < request.minIds.length && spareRowCount > 0; index++) {
                 SliceSample sample = index == 0 ? firstSample : samples.getSample(request.sliceIndexes.get(index));
-                pieces.add(sample.takePiece(
-                        request.tasks.firstTask(), request.tasks.endTask(), request.minIds[index], spareRowCount));
-                spareRowCount -= pieces.getLast().rows().getRowCount();
+                SamplePiece piece = sample.takePiece(
+                        request.tasks.firstTask(), request.tasks.endTask(), request.minIds[index], spareRowCount);
+                pieces.add(piece.toBytes(packer));
+                spareRowCount -= piece.rows().getRowCount();
             }
             return node.rpc().produceBulkReply(() -> {
                 ByteBuffer reply = Codec.allocateBulk(
-                        pieces.stream().mapToInt(SamplePiece::getSerializedSize).sum());
-                pieces.forEach(piece -> piece.writeTo(reply));
+                        pieces.stream().mapToInt(piece -> piece.length).sum());
+                pieces.forEach(reply::put);
+                FirstTrainer.getName(workspace).complete(request.job().sender());
                 return reply;
             });
         }
     }
 
-    /** Asks for the rows of {@code tasks} in each slice, from the id with the same index in {@code minIds} on. */
-    record Request(TaskRange tasks, List<Integer> sliceIndexes, long[] minIds) implements BuildJob.Request {
+    /**
+     * Asks for the rows of {@code tasks} in each slice, from the id with the same index in {@code minIds} on.
+     *
+     * @param packsRows selects the layout of {@link SamplePiece#toBytes}; null below feature level 2
+     */
+    record Request(
+            TaskRange tasks,
+            List<Integer> sliceIndexes,
+            long[] minIds,
+            @Nullable Boolean packsRows) implements BuildJob.Request {
         @Override
         public BuildJob job() {
             return tasks.job();
