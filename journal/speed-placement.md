@@ -59,6 +59,7 @@ One run each, with many other changes beside these, so only the counts can be at
 | Before this change, after a night with slow workers | 66 | 10.6, 8.5 | 17.3, 14.6 | 35, 31 | 32, 34, 36 and 29, 31, 33 |
 | The first version, after an overloaded night | 66 | 4.0, 6.5, 3.9 | 13.3, 13.6, 13.4 | 41, 38, 43 | The third: 30, 35, 37 |
 | Shrunk averages, laggards from 1.4, from a first build on | 300 | 1.4, 0.6 | 8.2, 8.7 | 39, 39 | 23, 27, 32 and 22, 25, 31 |
+| With the duration of an export, 10M rows per worker | 30 | 4.3, 4.9 | 7.7, 8.3 | 32, 30 | 57, 62, 64 and 46, 57, 63 |
 
 Stolen shards are inferred from the shard numbers in the spans. **On 66 workers the phase got no shorter.** With four of them at a third of their core, a night took 69 s instead of 0.5.0's 122, together with the [replacement](holder-replacement.md) of their row files.
 
@@ -75,6 +76,9 @@ in the model that left the time as it was, and stole 2.5% of the shards instead 
 | 2B rows | 0 and 7 | 1 and 23 |
 
 No placement avoids those moves, and the tree must stay. With a stable tree, noise of 25% and 1% of the workers emptied each night, the placement moves 3.8% of the subtrees in the first night, and 1.4 to 2.4% in the next nine (`SubtreePlacementTest`).
+
+**What remains** is a holder that turns slow in that night, since it must build or send each row. At 10M rows per worker, the [load limit](build-barriers.md#the-load-limit) of 1.1 also binds: in the second night, a third of the workers
+were idle for 15 to 22 s. About 10% of all replicas lacked the previous index there.
 
 ## What failed
 
