@@ -292,7 +292,7 @@ final class SubtreeSource {
         static final Page OMITTED = new Page(SubtreeReply.SORTING, List.of());
 
         boolean readsRowFile() {
-            return pieces.stream().anyMatch(FileRows.class::isInstance);
+            return !pieces.stream().allMatch(Segments.class::isInstance);
         }
 
         int countBytes() {
