@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
@@ -252,29 +251,27 @@ class SmallHeapTest {
         });
     }
 
-    /** K752: with more, the occupancy of the heap stays above the collector's threshold for marking. */
+    /** K752: the row blocks of a builder without a task have no reservation. A delayed commit leaves the worker in that state. */
     @Test
-    void indexesLeaveRoomWhileABuildTaskRuns() {
+    void indexesLeaveRoomUntilTheCommit() {
         ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
         scripted.runScenario(() -> {
             importAndBuild(scripted, 21 * TENTH_HEAP_ROW_COUNT);
             MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
-            MemoryBudget.Reservation task = budget.openReservation(MemoryPool.BUILD_TASKS);
-            task.forceResize(1);
-            AtomicLong finalBytes = new AtomicLong();
-            scripted.cluster.addListener(new ClusterListener() {
-                @Override
-                public void observeMessage(
-                        SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                    if (reply && method.equals("build.shard")) {
-                        finalBytes.set(getResidentBytes(budget));
-                    }
-                }
-            });
+            scripted.cluster.getNetwork().delayCalls(_ -> true, "version.load", Duration.ofSeconds(5));
+            CompletableFuture<Void> rebuild =
+                    scripted.client.startTask(() -> awaitCommit(scripted, submitBuild(scripted, 2)));
+            while (scripted.cluster
+                    .getCommittedCatalog()
+                    .findProgressingBuild()
+                    .filter(build -> build.progress().phase().equals("commit"))
+                    .isEmpty()) {
+                scripted.client.sleep(Duration.ofMillis(10));
+            }
+            scripted.client.sleep(Duration.ofSeconds(3));
 
-            awaitCommit(scripted, submitBuild(scripted, 2));
-
-            assertThat(finalBytes.get()).isBetween(8 * HEAP_BYTES / 3, 8 * HEAP_BYTES * 2 / 5);
+            assertThat(getResidentBytes(budget)).isBetween(8 * HEAP_BYTES / 3, 8 * HEAP_BYTES * 2 / 5);
+            rebuild.join();
         });
     }
 

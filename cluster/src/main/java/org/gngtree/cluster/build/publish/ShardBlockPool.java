@@ -47,6 +47,10 @@ final class ShardBlockPool {
         }
     }
 
+    synchronized void dropBlocks() {
+        freeBlocks.clear();
+    }
+
     /** Drops the free blocks that exceed the unused memory. Calling it often also keeps the collector from clearing the others as idle. */
     void trimBlocks() {
         long unusedBytes = memory.getShardCacheCapacity(MemoryPool.SERVING_FRACTION)

@@ -54,6 +54,7 @@ public final class ShardBuilder {
         this.shuffle = shuffle;
         this.recorder = recorder;
         blockPool = new ShardBlockPool(node.memory(), node.getTaskSlotCount());
+        versionLoader.setMemoryReleaser(blockPool::dropBlocks);
         storerServices = new ShardStorer.Services(
                 node, store, transfer, replicator, patches, codebooks, recorder, versionLoader);
         workspaces.registerHandler(ShardRequest.METHOD, this::handleRequest);

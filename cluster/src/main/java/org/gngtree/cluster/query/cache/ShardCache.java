@@ -51,8 +51,8 @@ public final class ShardCache {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     /**
-     * While build tasks run, the serving and upcoming indexes take at most this part of the heap. With more, the collector marks continuously,
-     * which costs more than loading the remainder afterwards. See journal/K752-full-collections.md.
+     * Until a commit, the serving and upcoming indexes take at most this part of the heap. Even an idle builder keeps its row blocks and sorted
+     * rows, and may get another task. See journal/K752-full-collections.md.
      */
     private static final double BUILDING_FRACTION = 3.0 / 8;
 
@@ -125,15 +125,17 @@ public final class ShardCache {
 
     /** Loads index {@code name} as background work. Returns false if it would displace one of its own or a higher priority. */
     boolean preloadShard(String name) {
-        return preloads.computeShared(
-                name, () -> matchesEntry(name, entry -> !entry.shard.isPagedOut()) || tryPreload(name));
+        return preloads.computeShared(name, () -> isResident(name) || tryPreload(name));
     }
 
     /** Like {@link #preloadShard}, but leaves room for the further tasks of the build. */
     boolean preloadShardDuringBuild(String name) {
-        return sumEntryBytes(ShardPriority.UPCOMING) + store.getSize(name)
-                        <= node.memory().getFractionBytes(BUILDING_FRACTION)
-                && preloadShard(name);
+        long byteCount = isResident(name) ? 0 : sumEntryBytes(ShardPriority.UPCOMING) + store.getSize(name);
+        return byteCount <= node.memory().getFractionBytes(BUILDING_FRACTION) && preloadShard(name);
+    }
+
+    private boolean isResident(String name) {
+        return matchesEntry(name, entry -> !entry.shard.isPagedOut());
     }
 
     /** Loads the indexes that are about to be searched, and evicts those of other versions once they are idle. */
@@ -152,7 +154,7 @@ public final class ShardCache {
             // The next step of a build task would evict the indexes that were loaded between two of them.
             boolean isBuilding = node.memory().getReservedBytes(MemoryPool.BUILD_TASKS) > 0;
             boolean isDeferred = (isBuilding || roles.isActivating(name)) && !roles.isServing(name);
-            if (!isDeferred && !preloadShard(name)) {
+            if (!isDeferred && !(roles.isPublished(name) ? preloadShard(name) : preloadShardDuringBuild(name))) {
                 return;
             }
         }
@@ -166,6 +168,7 @@ public final class ShardCache {
         return ranksByName.keySet().stream()
                 .filter(name -> ranksByName.get(name) != ShardRoles.NO_RANK)
                 .sorted(Comparator.<String, Integer>comparing(ranksByName::get)
+                        .thenComparing(name -> !roles.isPublished(name))
                         .thenComparing(name -> !usedNames.contains(name)))
                 .toList();
     }

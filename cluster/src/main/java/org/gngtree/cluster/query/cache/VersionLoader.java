@@ -64,6 +64,7 @@ public final class VersionLoader {
     private final ManifestCache manifests;
     private final ShardCache shards;
     private final ShardRoles roles;
+    private volatile Runnable memoryReleaser = () -> {};
 
     public VersionLoader(
             NodeContext node, BlobStore store, ManifestCache manifests, ShardCache shards, ShardRoles roles) {
@@ -139,6 +140,11 @@ public final class VersionLoader {
                             .add(blob));
         }
         return blobsByNode;
+    }
+
+    /** Sets the action that frees this worker's unreserved build memory, for a version that does not fit beside it at the commit. */
+    public void setMemoryReleaser(Runnable action) {
+        memoryReleaser = action;
     }
 
     /** Has this worker prepare shard {@code name}, which it is building, to answer queries from the switch on. */
@@ -239,7 +245,10 @@ public final class VersionLoader {
         boolean isPreferred = store.hasBlob(shard) && roles.getReplicaRank(shard) == 0;
         if (isPreferred) {
             roles.markBuiltShard(shard.name());
-            shards.preloadShard(shard.name());
+            if (!shards.preloadShardDuringBuild(shard.name())) {
+                memoryReleaser.run();
+                shards.preloadShard(shard.name());
+            }
         }
         return isPreferred;
     }

@@ -60,6 +60,14 @@ class ShardBlockPoolTest {
         assertThat(values.refersTo(null)).isTrue();
     }
 
+    @Test
+    void droppedBlockIsCollected() {
+        WeakReference<float[]> values = releaseNewBlock();
+        pool.dropBlocks();
+        System.gc();
+        assertThat(values.refersTo(null)).isTrue();
+    }
+
     private WeakReference<float[]> releaseNewBlock() {
         RowBlock block = acquireBlock(TARGET_ROW_COUNT);
         pool.releaseBlock(block);
