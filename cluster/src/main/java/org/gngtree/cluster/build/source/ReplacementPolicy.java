@@ -168,7 +168,7 @@ final class ReplacementPolicy {
                 isSlow ? delays.getFirst() : Math.max(delays.getFirst() / 2, delays.size() > 1 ? delays.get(1) : 0);
         double toleranceNanos = computeToleranceNanos(usualNanos, isSlow ? Duration.ZERO : MIN_DELAY);
         if (waits.stream().anyMatch(ReportedWait::hasFailed)) {
-            toleranceNanos = Math.min(toleranceNanos, MAX_USUAL_FAILURE.toNanos());
+            toleranceNanos = Math.min(toleranceNanos, (double) MAX_USUAL_FAILURE.toNanos());
         }
         return confirmedNanos - toleranceNanos > computeCostNanos();
     }

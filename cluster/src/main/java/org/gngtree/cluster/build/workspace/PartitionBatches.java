@@ -14,12 +14,28 @@ public final class PartitionBatches {
 
     /** Returns the row count of a batch on {@code workerCount} workers. A batch fits a sort slot of each. */
     static long chooseRowCount(NodeContext node, BuildInput input, long totalRowCount, int workerCount) {
-        long maxRowCount = BuildSizing.computeMaxTaskBytes(node) / input.estimateShuffleBytes(1);
+        long maxRowCount = computeMaxRowCount(node, input);
         long minRowCount = Math.min(maxRowCount, node.settings().transferBytes() / input.estimateShuffleBytes(1));
-        return Math.clamp(
-                Math.ceilDiv(totalRowCount, (long) Math.max(1, workerCount) * MIN_BATCHES_PER_WORKER),
-                minRowCount,
-                maxRowCount);
+        return Math.clamp(computeEvenRowCount(totalRowCount, workerCount), minRowCount, maxRowCount);
+    }
+
+    /** Like {@link #chooseRowCount}, without regard to memory. */
+    static long computeEvenRowCount(long totalRowCount, int workerCount) {
+        return Math.ceilDiv(totalRowCount, (long) Math.max(1, workerCount) * MIN_BATCHES_PER_WORKER);
+    }
+
+    private static long computeMaxRowCount(NodeContext node, BuildInput input) {
+        return BuildSizing.computeMaxTaskBytes(node) / input.estimateShuffleBytes(1);
+    }
+
+    /** Cuts a batch from the leader into parts that fit a sort slot. */
+    static List<List<Integer>> splitBatch(NodeContext node, Workspace workspace, BuildJob job, List<Integer> batch) {
+        return cutBatches(
+                workspace,
+                job,
+                batch,
+                computeMaxRowCount(node, workspace.getInput()),
+                BuildSizing.computeMaxTaskBytes(node));
     }
 
     /** Cuts the {@code partitions} that this worker reads alone. */

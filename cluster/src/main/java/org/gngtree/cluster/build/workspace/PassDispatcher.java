@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.build.source.SourcePlan;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.dispatch.TaskSpec;
 import org.gngtree.cluster.membership.NodeContext;
@@ -90,17 +91,26 @@ final class PassDispatcher {
                         .add(index);
             }
         }
-        long rowCount = PartitionBatches.chooseRowCount(
-                node,
-                workspace.getInput(),
-                sources.countMaxRows(sources.listPartitionIndexes()),
-                listReadingWorkers().size());
+        long rowCount = chooseRowCount(workspace.getInput(), sources);
         long maxTaskBytes = BuildSizing.computeMaxTaskBytes(node);
         List<Batch> batches = new ArrayList<>();
         groups.forEach(
                 (holders, partitions) -> PartitionBatches.cutBatches(workspace, job, partitions, rowCount, maxTaskBytes)
                         .forEach(batch -> batches.add(new Batch(holders, batch))));
         return batches;
+    }
+
+    /**
+     * A scan reads rows so fast that the leader could not send one call per sort slot. Its batches are therefore larger, unless a worker of
+     * release 0.5.0, which does not split them, can take part.
+     */
+    private long chooseRowCount(BuildInput input, SourcePlan sources) {
+        long totalRowCount = sources.countMaxRows(sources.listPartitionIndexes());
+        int workerCount = listReadingWorkers().size();
+        long rowCount = PartitionBatches.chooseRowCount(node, input, totalRowCount, workerCount);
+        return sources.hasRowFiles() && node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                ? Math.max(rowCount, PartitionBatches.computeEvenRowCount(totalRowCount, workerCount))
+                : rowCount;
     }
 
     /** A replaced holder is often slow, so it takes over no batch. */

@@ -84,7 +84,10 @@ final class PassRunner<A, R> {
         return recorder.recordSpan(
                 request.getOwnerId(),
                 spanPrefix + task.getName(),
-                () -> task.prepareTask(workspace, request.job, arguments).apply(request.partitions));
+                () -> PartitionBatches.splitBatch(node, workspace, request.job, request.partitions).stream()
+                        .map(task.prepareTask(workspace, request.job, arguments))
+                        .reduce(task::mergeResults)
+                        .orElseThrow());
     }
 
     private String getPassName(byte[] arguments) {
