@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.simulation.cluster.ClusterListener;
@@ -53,6 +55,22 @@ class RebuildWorkTest {
                         .as("replaced row files of rebuild %d", buildIndex)
                         .isEmpty();
             }
+        });
+    }
+
+    /** A sort slot holds about 120 of the 3,000 rows, and one call per slot takes 18 to 20 calls per pass. */
+    @Test
+    void scanTakesFewerCallsThanSorts() {
+        RowFileScenario scenario = new RowFileScenario(128, 3);
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            scenario.destroyFile(
+                    BlobNames.getSiblingName(scenario.getIndexBlob(0).name(), BlobKind.ROWS));
+            scenario.takeCallCount("build.run.SortBySubtree");
+
+            runRebuild(scenario);
+
+            int passCount = scenario.getCallCount("build.sort-row-files") / 3;
+            assertThat(scenario.getCallCount("build.run.SortBySubtree")).isBetween(passCount, 14 * passCount);
         });
     }
 
