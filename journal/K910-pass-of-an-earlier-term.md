@@ -7,7 +7,7 @@
 **Cause.** The leader remembered its pass in the build's workspace, which outlives a term. The same node won the election, and joined the running pass of its earlier term. That term's planner could no longer commit
 a replacement. The new one never learnt of the pass, and so took the first scan for unfinished.
 
-**Fix.** `InputPass`, which belongs to one term, remembers the result. The wait for the holders also ends with the term.
+**Fix.** A remembered pass belongs to the planner of one term. The wait for the holders also ends with the term.
 
 **Cost.** A leader that is elected again collects the results again, as any other new leader does.
 

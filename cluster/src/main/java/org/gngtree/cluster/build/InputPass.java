@@ -13,7 +13,6 @@ import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.catalog.BuildSources;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.core.tree.Level;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's pass over the rows of one build, which it repeats whenever row files are replaced by chunks. The workers remember the
@@ -27,7 +26,6 @@ final class InputPass implements AutoCloseable {
     private final SourcePlanner planner;
     private int seenGeneration = BuildSources.NO_GENERATION;
     private int levelCount;
-    private @Nullable Result lastResult;
     private int holderGeneration = BuildSources.NO_GENERATION;
     private Set<String> holders = Set.of();
 
@@ -83,9 +81,6 @@ final class InputPass implements AutoCloseable {
     Result assignRows(List<Level> levels) {
         while (true) {
             int generation = planner.awaitGeneration();
-            if (lastResult != null && lastResult.job.sourceGeneration() == generation && levelCount == levels.size()) {
-                return lastResult;
-            }
             BuildJob sourcedJob =
                     job.withSources(generation, leadership.getCatalog().revision());
             try {
@@ -98,8 +93,7 @@ final class InputPass implements AutoCloseable {
                     seenGeneration = generation;
                     levelCount = levels.size();
                     planner.finishPass();
-                    lastResult = new Result(sourcedJob, assignment);
-                    return lastResult;
+                    return new Result(sourcedJob, assignment);
                 }
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the row files differ from the imported rows");
             } catch (ApiException error) {

@@ -10,6 +10,7 @@ import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
+import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.shuffle.ShardRows;
 import org.gngtree.core.tree.Level;
@@ -35,13 +36,20 @@ public final class Shuffle {
     }
 
     /**
-     * Has the workers read all partitions of {@code job} once, and sort the rows by their node below {@code levels}. No pull starts earlier,
-     * because hundreds of waiting calls delay the slowest sort; see journal/stragglers.md. The dispatcher of the chunk slices also runs the
-     * scan for the replacements, so that idle replicas relieve the peers of a lost worker.
+     * Has the workers read all partitions of {@code job} once, and sort the rows by their node below {@code levels}. The leader remembers the
+     * last result. No pull starts earlier, because hundreds of waiting calls delay the slowest sort; see journal/stragglers.md.
      */
     public RowAssignment assignRows(Workspace workspace, BuildJob job, List<Level> levels, SourcePlanner planner) {
         workspace.getValues().publishLevels(levels);
-        int levelCount = levels.size();
+        Memoizer<PassKey, RowAssignment> results =
+                workspace.getStageState(Passes.class, () -> new Passes(new Memoizer<>())).results;
+        PassKey key = new PassKey(levels.size(), job.sourceGeneration(), planner);
+        results.removeKeys(other -> !other.equals(key));
+        return results.getValue(key, () -> runPass(workspace, job, levels.size(), planner));
+    }
+
+    /** The dispatcher of the chunk slices also runs the scan for the replacements, so that idle replicas relieve the peers of a lost worker. */
+    private RowAssignment runPass(Workspace workspace, BuildJob job, int levelCount, SourcePlanner planner) {
         CompletableFuture<Boolean> scanEnd = new CompletableFuture<>();
         planner.monitorScan(job.sourceGeneration(), () -> scanEnd);
         try {
@@ -94,4 +102,9 @@ public final class Shuffle {
     public void announcePulls(Workspace workspace, List<int[]> shards) {
         ReplyPrefetcher.getInstance(node, workspace).addShards(shards);
     }
+
+    /** {@code planner} belongs to one term, and the workspace outlives that. See journal/K910-pass-of-an-earlier-term.md. */
+    private record PassKey(int levelCount, int sourceGeneration, SourcePlanner planner) {}
+
+    private record Passes(Memoizer<PassKey, RowAssignment> results) implements Workspace.StageState {}
 }
