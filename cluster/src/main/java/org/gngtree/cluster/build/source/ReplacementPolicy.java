@@ -87,23 +87,25 @@ final class ReplacementPolicy {
                 computeMedian(finished.stream().mapToDouble(HolderProgress::readNanos), holderCount, Double.MAX_VALUE);
         // An earlier scan has slowed the unfinished holders.
         double usualNanos = (double) passNanos + scanNanos;
-        Map<String, Double> delaysByHolder = new TreeMap<>();
-        progressByHolder.forEach((holder, progress) -> {
+        Set<String> laggards = new TreeSet<>();
+        boolean isDue = false;
+        for (Map.Entry<String, HolderProgress> entry : progressByHolder.entrySet()) {
+            HolderProgress progress = entry.getValue();
             double steadyNanos = usualReadNanos == 0 ? 0 : passNanos * (progress.readNanos() / usualReadNanos);
             double passDelayNanos =
                     steadyNanos * (progress.sliceCount() - progress.finishedCount()) / progress.sliceCount();
             // A pause raises the second estimate, and work other than reading distorts the first.
             double nanos = Math.min(steadyNanos, progress.elapsedNanos() + passDelayNanos);
-            double shardDelayNanos = SHARDS_DURATION_RATIO * (MoveCosts.EXPORT_COST * nanos - usualNanos);
-            if (!progress.hasFinished() && shardDelayNanos > 0) {
-                delaysByHolder.put(holder, passDelayNanos + shardDelayNanos);
+            double delayNanos = passDelayNanos + SHARDS_DURATION_RATIO * (MoveCosts.EXPORT_COST * nanos - usualNanos);
+            if (!progress.hasFinished() && delayNanos > MIN_DELAY.toNanos()) {
+                laggards.add(entry.getKey());
+                // A holder can recover before the shards, so the rest of its pass must justify the scan too.
+                isDue |= passDelayNanos > MIN_DELAY.toNanos()
+                        && delayNanos > computeToleranceNanos(usualNanos, MIN_DELAY);
             }
-        });
-        // The scan overlaps with the rest of the pass, on idle cores. It then also replaces each lesser cause of a
-        // delay.
-        boolean isDue = delaysByHolder.values().stream()
-                .anyMatch(nanos -> nanos > computeToleranceNanos(usualNanos, MIN_DELAY));
-        backloggedHolders = isDue ? delaysByHolder.keySet() : Set.of();
+        }
+        // One scan serves all, so it also replaces the holders that would not justify it.
+        backloggedHolders = isDue ? laggards : Set.of();
         return isDue;
     }
 

@@ -71,8 +71,8 @@ class ReplacementPolicyTest {
 
     /** The other holders have read their 80 slices in {@code passSeconds}. */
     @ParameterizedTest
-    @CsvSource({"6, 2, false", "6, 3, true", "3, 2.4, false", "3, 2.6, true", "1, 3, false"})
-    void passReplacesAHolderWithAThirdOfTheSpeedButNotWithHalf(int passSeconds, double slowdown, boolean isReplaced) {
+    @CsvSource({"6, 2, false", "6, 3, true", "8, 2.4, false", "8, 2.6, true", "3, 3, false", "3, 4, true"})
+    void passReplacesAHolderThatIsFarSlowerAndEightSecondsLate(int passSeconds, double slowdown, boolean isReplaced) {
         Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), passSeconds);
         long passNanos = toNanos(passSeconds);
         progress.put(
@@ -83,13 +83,12 @@ class ReplacementPolicyTest {
         assertThat(policy.listBackloggedHolders(HOLDERS)).isEqualTo(isReplaced ? Set.of("worker-0") : Set.of());
     }
 
-    /** The figures are those of a healthy one among 300 workers. */
     @Test
     void passKeepsAHolderWhoseSlicesAreSlowerThanItsProgress() {
-        Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), 3);
-        progress.put("worker-0", new HolderProgress(toNanos(4), 56, 80, toNanos(9)));
+        Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), 12);
+        progress.put("worker-0", new HolderProgress(toNanos(16), 56, 80, toNanos(36)));
 
-        assertThat(policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(4)))
+        assertThat(policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(16)))
                 .isFalse();
     }
 
