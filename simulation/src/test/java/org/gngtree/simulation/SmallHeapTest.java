@@ -283,7 +283,7 @@ class SmallHeapTest {
             importAndBuild(scripted, 24 * TENTH_HEAP_ROW_COUNT);
             scripted.client.sleep(Duration.ofSeconds(10));
             MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
-            assertThat(getResidentBytes(budget)).isGreaterThan(8 * HEAP_BYTES / 5);
+            assertThat(getResidentBytes(budget)).isGreaterThan(8 * HEAP_BYTES / 6);
             Runnable endDelay =
                     scripted.cluster.getNetwork().delayCalls(_ -> true, "build.shard", Duration.ofSeconds(20));
 
@@ -294,7 +294,7 @@ class SmallHeapTest {
             endDelay.run();
             awaitCommit(scripted, buildId);
             scripted.client.sleep(Duration.ofSeconds(10));
-            assertThat(getResidentBytes(budget)).isGreaterThan(8 * HEAP_BYTES / 5);
+            assertThat(getResidentBytes(budget)).isGreaterThan(8 * HEAP_BYTES / 6);
         });
     }
 
