@@ -165,11 +165,12 @@ public final class ShardCache {
                 .filter(this::isInUse)
                 .map(entry -> entry.name)
                 .collect(Collectors.toSet());
-        return ranksByName.keySet().stream()
-                .filter(name -> ranksByName.get(name) != ShardRoles.NO_RANK)
-                .sorted(Comparator.<String, Integer>comparing(ranksByName::get)
-                        .thenComparing(name -> !roles.isPublished(name))
-                        .thenComparing(name -> !usedNames.contains(name)))
+        return ranksByName.entrySet().stream()
+                .filter(rank -> rank.getValue() != ShardRoles.NO_RANK)
+                .sorted(Map.Entry.<String, Integer>comparingByValue()
+                        .thenComparing(rank -> !roles.isPublished(rank.getKey()))
+                        .thenComparing(rank -> !usedNames.contains(rank.getKey())))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 
