@@ -66,7 +66,7 @@ record OpenImportGuard(CatalogClient catalogClient, RowMatcher matcher) {
         return source.labels().values().stream()
                 .filter(columns -> Optional.ofNullable(source.chunks().get(columns.index()))
                         .map(Import.Part::fileName)
-                        .map(source.files().fingerprints()::get)
+                        .map(name -> source.files().fingerprints().get(name))
                         .map(FileIdentity::getContentPrefix)
                         .filter(heldContents::contains)
                         .isEmpty())
