@@ -247,10 +247,10 @@ Lower-case names are [checks of the simulation](simulation.md#faults-and-checks)
 | G26 | `LateHeartbeatTest` |
 | G27 | `BuildQueueTest`, `SlowWorkerTest` |
 | G28 | `SmallLeafIT`, `LocalBuilderTest`, `LeafSizeLimitTest`. None measures the pools' fractions of the heap |
-| G29 | `QueryAdmissionTest`, `QueryAdmissionQueueTest`, `ReducedCapacityTest`, `RefusalThrottleTest`, `SearchSchedulerTest`, `SlowClientTest` |
+| G29 | `QueryAdmissionTest`, `QueryAdmissionQueueTest`, `QueryOverloadTest`, `ReducedCapacityTest`, `RefusalThrottleTest`, `SearchSchedulerTest`, `SlowClientTest` |
 | G30 | `DisconnectedClientTest` |
 | G31 | `RestartedWorkerTest` |
-| G32 | `SearchSchedulerTest`, `SystemSchedulerTest`, `ProcessorReservationTest`, `BackgroundReservationTest`, `ScatterTest` |
+| G32 | `SearchSchedulerTest`, `SystemSchedulerTest`, `BackgroundReservationTest`, `StandbySearchTest`, `ScatterTest` |
 | G33 | `MemoryBudgetTest`; `MemoryOverloadIT`, with 512 MiB heaps and nearly empty caches |
 | G34 | `TokenTest`, `AccessControlTest` |
 | G35 | `TransportSecurityTest`, `RaftPortTest`, `NodeRemovalTest`, `RemovedNodeIT` |

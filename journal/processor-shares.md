@@ -79,6 +79,8 @@ was measured with it. The warm-up now takes 19 s on one shared core.
 
 ## The resulting rules
 
+In 0.6.0, [build-floor](build-floor.md) replaced the shares and the demotion, and [overload-admission](overload-admission.md) extended the admission.
+
 ### Sharing a worker's cores
 
 Searches run in slices of 10 ms of processor time. A request is cheap until it has used one slice on that worker, and then continues

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A job is cheap until it has used one slice of processor time, and expensive from then on. Each class has a round-robin queue and
  * its own {@link Scheduler.WorkClass}, so the cost of a search need not be known in advance, and none is cancelled for it. See
- * journal/processor-shares.md.
+ * journal/processor-shares.md and journal/build-floor.md.
  */
 public final class SearchScheduler {
     /** The processor time of a slice. */

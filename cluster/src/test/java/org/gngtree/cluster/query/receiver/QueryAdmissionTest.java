@@ -118,12 +118,57 @@ class QueryAdmissionTest {
         });
     }
 
+    @Test
+    void refusalsByWorkersHalveTheLimitOncePerRoundTripAndEndBursts() {
+        Runnable refusedSearch = () -> {
+            scheduler.advanceTime(Duration.ofMillis(1));
+            throw new ApiException(ErrorCode.OVERLOADED, "a worker has a backlog");
+        };
+        Runnable refusedRequest = () -> admission.runInteractiveSearch(Duration.ZERO, deadline, refusedSearch);
+
+        assertThatThrownBy(() -> holdRequests(3, refusedRequest)).hasMessageContaining("a worker");
+        assertThat(countAdmittedRequests()).isEqualTo(MIN_REQUEST_LIMIT / 2);
+
+        scheduler.advanceTime(OverloadWindow.DURATION);
+        holdRequests(200, () -> assertThat(isAdmitted()).isTrue());
+    }
+
+    @Test
+    void onlySlowSingleKnnQueriesHalveTheLimit() {
+        Runnable slowSearch = () -> scheduler.advanceTime(LONG_BACKLOG);
+        admission.runKnnSearch(Duration.ZERO, deadline, slowSearch);
+        admission.limitKnnLatency().runInteractiveSearch(Duration.ZERO, deadline, slowSearch);
+        holdRequests(MIN_REQUEST_LIMIT, () -> assertThat(isAdmitted()).isTrue());
+
+        admission.runKnnSearch(Duration.ZERO, deadline, slowSearch);
+
+        assertThat(countAdmittedRequests()).isEqualTo(MIN_REQUEST_LIMIT / 2);
+    }
+
+    /** Starts concurrent range queries until one is refused, or 100 run. */
+    private int countAdmittedRequests() {
+        AtomicInteger admittedCount = new AtomicInteger();
+        try {
+            holdRequests(100, admittedCount::incrementAndGet, () -> {});
+        } catch (ApiException error) {
+            assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        }
+        return admittedCount.get();
+    }
+
     /** Runs {@code action} while {@code requestCount} more requests are running. */
     private void holdRequests(int requestCount, Runnable action) {
+        holdRequests(requestCount, () -> {}, action);
+    }
+
+    private void holdRequests(int requestCount, Runnable admissionListener, Runnable action) {
         if (requestCount == 0) {
             action.run();
         } else {
-            admission.runInteractiveSearch(Duration.ZERO, deadline, () -> holdRequests(requestCount - 1, action));
+            admission.runInteractiveSearch(Duration.ZERO, deadline, () -> {
+                admissionListener.run();
+                holdRequests(requestCount - 1, admissionListener, action);
+            });
         }
     }
 
