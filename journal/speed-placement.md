@@ -59,11 +59,11 @@ One run each, with many other changes beside these, so only the counts can be at
 | Before this change, after a night with slow workers | 66 | 10.6, 8.5 | 17.3, 14.6 | 35, 31 | 32, 34, 36 and 29, 31, 33 |
 | The first version, after an overloaded night | 66 | 4.0, 6.5, 3.9 | 13.3, 13.6, 13.4 | 41, 38, 43 | The third: 30, 35, 37 |
 | Shrunk averages, laggards from 1.4, from a first build on | 300 | 1.4, 0.6 | 8.2, 8.7 | 39, 39 | 23, 27, 32 and 22, 25, 31 |
-| With the duration of an export, 10M rows per worker | 30 | 4.3, 4.9 | 7.7, 8.3 | 32, 30 | 57, 62, 64 and 46, 57, 63 |
+| Laggards up to 5%, 10M rows per worker | 30 | 4.3, 4.9 | 7.7, 8.3 | 32, 30 | 57, 62, 64 and 46, 57, 63 |
 
 Stolen shards are inferred from the shard numbers in the spans. **On 66 workers the phase got no shorter.** With four of them at a third of their core, a night took 69 s instead of 0.5.0's 122, together with the [replacement](holder-replacement.md) of their row files.
 
-On 300 workers, the last shard of both nights was a late export. One connection needs 4 to 5.5 s for a shard, which its idle builder then finishes in 1 s, so the rule now counts that duration. A late holder also keeps all its slots:
+On 300 workers, the last shard of both nights was a late export. One connection needs 4 to 5.5 s for a shard, which its idle builder then finishes in 1 s, so the rule now counts that duration. That has not run on real machines. A late holder also keeps all its slots:
 in the model that left the time as it was, and stole 2.5% of the shards instead of 3.8%. Without any stealing, the model's phase took 47 s instead of 43, but its median worker ended 2 s sooner.
 
 `Place subtrees` took 0.8 to 2.6 s there, with all workers idle. Routing 26,000 centres one by one took two thirds of its processor time, and allocated about 600 MB. Siblings are now routed together. The dispatcher itself takes 0.2 ms of the leader's core per shard.
@@ -88,6 +88,7 @@ were idle for 15 to 22 s. About 10% of all replicas lacked the previous index th
 - **Preferring near workers** as thieves or receivers saved 1 to 2% of a query's calls in the model. Not kept.
 - **Trusting the last night.** The first average started from the held rows, and restarted at a factor of 1.65. Workers that had been slow for one night then had 4 shards, and ended after 10 of 37 s.
 - **Laggards from 1.3, up to 10%.** On the real machines, replication rose from 29-35 to 38-43 bytes per row, which costs every core about 1.3 s. That fits a list that chance kept full.
+- **Listing only the current targets as slow.** A worker whose slow mark ended during the build then got its usual replicas. A sweep of `SpeedPlacementTest` found that on one of 16 seeds.
 
 **Thresholds.** Removed: the exponent, the maximum weight and the minimum measured duration. Added, eleven: four of the average, the tolerance, the cost of an import, the duration of an export, two of a laggard and two of the spared workers.
 

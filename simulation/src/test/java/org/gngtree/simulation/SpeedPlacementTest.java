@@ -43,7 +43,7 @@ class SpeedPlacementTest {
                 @Override
                 public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
                     if (committed && command instanceof ShardLayout.SaveShardLayout) {
-                        setSlowdowns(3);
+                        setSlowdowns(4);
                     }
                 }
             });

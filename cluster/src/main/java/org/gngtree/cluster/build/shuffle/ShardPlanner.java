@@ -153,7 +153,10 @@ public final class ShardPlanner {
     /** Returns the function from the dispatcher's current laggards to the workers that should get no standby replica. */
     public UnaryOperator<List<String>> createSlowWorkerSelector() {
         recordExcludedWorkers();
-        List<String> workers = node.peers().listTargetWorkers();
+        // A worker that is avoided now may become a target during the build.
+        List<String> workers = node.getCatalog().listAcceptingWorkers().stream()
+                .filter(worker -> !node.catalogClient().hasHeartbeatTimedOut(worker))
+                .toList();
         double[] weights = computeWeights(workers);
         int maxCount = Math.ceilDiv(workers.size(), WORKERS_PER_SPARED_WORKER);
         List<String> slowWorkers = sortByWeight(weights)
