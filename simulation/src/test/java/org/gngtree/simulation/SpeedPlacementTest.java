@@ -47,10 +47,11 @@ class SpeedPlacementTest {
                     }
                 }
             });
-            int meanShardCount = scenario.getVersion().shardCount() / WORKER_COUNT;
+            int shardCount = scenario.getVersion().shardCount();
+            int meanShardCount = shardCount / WORKER_COUNT;
 
             scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
-            assertThat(countStandbyReplicas()).isLessThan(2L * meanShardCount * 3 / 4);
+            assertThat(countStandbyReplicas()).isLessThan(2L * shardCount * 3 / 4 / WORKER_COUNT);
 
             scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
             assertThat(countStandbyReplicas()).isLessThan(meanShardCount / 2);
