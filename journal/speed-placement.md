@@ -77,6 +77,8 @@ in the model that left the time as it was, and stole 2.5% of the shards instead 
 
 No placement avoids those moves, and the tree must stay. With a stable tree, noise of 25% and 1% of the workers emptied each night, the placement moves 3.8% of the subtrees in the first night, and 1.4 to 2.4% in the next nine (`SubtreePlacementTest`).
 
+**A replacement costs two nights.** On 30 workers, four holders that were replaced on cold JVMs made one night move 23% of the rows. The next refilled them beside two dead workers, and moved 22%.
+
 **What remains** is a holder that turns slow in that night, since it must build or send each row. At 10M rows per worker, the [load limit](build-barriers.md#the-load-limit) of 1.1 also binds: in the second night, a third of the workers
 were idle for 15 to 22 s. About 10% of all replicas lacked the previous index there.
 
