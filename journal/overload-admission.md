@@ -20,6 +20,6 @@ and ends 10 s after the last such sign. Meanwhile no burst is admitted. It needs
 | Without the window | 471 | 82,476 | 175 |
 | With it | 647 | 30,021 | 46 |
 
-**A mistake.** The first version also computed the queue's expected wait from the halved limit, and so refused a backlog that drains within 10 s. `ReducedCapacityTest` found that.
+**Two mistakes.** A limit below 4 left kNN queries no quarter, so one slow partial box blocked all queries of its node; they now keep at least one. The first version also computed the queue's expected wait from the halved limit, and so refused a backlog that drains within 10 s. `ReducedCapacityTest` found that.
 
 **Cost.** After a fault that delays kNN queries by over 2 s, a node queues a burst of single queries for up to 10 s instead of admitting it at once.

@@ -249,7 +249,7 @@ final class QueryAdmission {
     }
 
     private boolean isWithinLimit(int limit, boolean isKnn) {
-        return runningCount < limit || (isKnn && runningKnnCount < limit / 4);
+        return runningCount < limit || (isKnn && runningKnnCount < Math.max(1, limit / 4));
     }
 
     private void countStart(boolean isKnn) {

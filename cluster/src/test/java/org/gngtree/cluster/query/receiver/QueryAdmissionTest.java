@@ -145,6 +145,19 @@ class QueryAdmissionTest {
         assertThat(countAdmittedRequests()).isEqualTo(MIN_REQUEST_LIMIT / 2);
     }
 
+    @Test
+    void slowRangeQueryDoesNotBlockKnnQueriesInTheSmallestWindow() {
+        admission.limitKnnLatency();
+        for (int round = 0; round < 4; round++) {
+            admission.runKnnSearch(Duration.ZERO, deadline, () -> scheduler.advanceTime(LONG_BACKLOG));
+        }
+
+        holdRequests(1, () -> {
+            assertThat(isAdmitted()).isFalse();
+            assertThat(countAdmittedKnnQueries()).isEqualTo(1);
+        });
+    }
+
     /** Starts concurrent range queries until one is refused, or 100 run. */
     private int countAdmittedRequests() {
         AtomicInteger admittedCount = new AtomicInteger();
