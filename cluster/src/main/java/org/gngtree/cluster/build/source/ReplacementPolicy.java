@@ -45,6 +45,7 @@ final class ReplacementPolicy {
     private long passNanos;
 
     private long scanNanos;
+    private boolean hasScannedInPass;
     private @Nullable Long scanEndNanoTime;
 
     ReplacementPolicy(Duration estimatedScanDuration) {
@@ -86,12 +87,15 @@ final class ReplacementPolicy {
         double usualReadNanos =
                 computeMedian(finished.stream().mapToDouble(HolderProgress::readNanos), holderCount, Double.MAX_VALUE);
         // An earlier scan has slowed the unfinished holders.
-        double usualNanos = (double) passNanos + scanNanos;
+        double usualNanos = (double) passNanos + (hasScannedInPass ? scanNanos : 0);
         Set<String> laggards = new TreeSet<>();
         boolean isDue = false;
         for (Map.Entry<String, HolderProgress> entry : progressByHolder.entrySet()) {
             HolderProgress progress = entry.getValue();
-            double steadyNanos = usualReadNanos == 0 ? 0 : passNanos * (progress.readNanos() / usualReadNanos);
+            boolean isMeasured = usualReadNanos > 0 && progress.readNanos() > 0;
+            double steadyNanos = isMeasured
+                    ? passNanos * (progress.readNanos() / usualReadNanos)
+                    : (double) progress.elapsedNanos() * progress.sliceCount() / (progress.finishedCount() + 1);
             double passDelayNanos =
                     steadyNanos * (progress.sliceCount() - progress.finishedCount()) / progress.sliceCount();
             // A pause raises the second estimate, and work other than reading distorts the first.
@@ -100,7 +104,8 @@ final class ReplacementPolicy {
             if (!progress.hasFinished() && delayNanos > MIN_DELAY.toNanos()) {
                 laggards.add(entry.getKey());
                 // A holder can recover before the shards, so the rest of its pass must justify the scan too.
-                isDue |= passDelayNanos > MIN_DELAY.toNanos()
+                isDue |= isMeasured
+                        && passDelayNanos > MIN_DELAY.toNanos()
                         && delayNanos > computeToleranceNanos(usualNanos, MIN_DELAY);
             }
         }
@@ -120,6 +125,7 @@ final class ReplacementPolicy {
     synchronized void clearEvidence() {
         waitsByHolderAndSender.clear();
         longestWaitsByHolder.clear();
+        hasScannedInPass = false;
         backloggedHolders = Set.of();
     }
 
@@ -127,6 +133,7 @@ final class ReplacementPolicy {
     synchronized void recordScan(Duration duration, long nanoTime) {
         scanNanos = duration.toNanos();
         scanEndNanoTime = nanoTime;
+        hasScannedInPass = true;
         waitsByHolderAndSender.clear();
         backloggedHolders = Set.of();
     }

@@ -93,6 +93,19 @@ class ReplacementPolicyTest {
     }
 
     @Test
+    void holderWithTooFewSlicesForAMeasurementJoinsAScanButStartsNone() {
+        Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), 6);
+        progress.put("worker-0", new HolderProgress(toNanos(6), 3, 80, 0));
+        assertThat(policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(6)))
+                .isFalse();
+
+        progress.put("worker-1", new HolderProgress(toNanos(6), 20, 80, toNanos(24)));
+        policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(6));
+
+        assertThat(policy.listBackloggedHolders(HOLDERS)).containsExactly("worker-0", "worker-1");
+    }
+
+    @Test
     void passReplacesNoHolderUntilHalfHaveFinished() {
         Map<String, HolderProgress> progress = createFinishedPass(49, 6);
         progress.put("worker-99", new HolderProgress(toNanos(60), 8, 80, toNanos(600)));
