@@ -10,6 +10,8 @@ before exports had relieved the holder. A call counted as late even while it del
 **Fix.** [One rule](holder-replacement.md), whose tolerance follows the median holder's measured pass. A backlog is judged only once the median holder has finished, and a holder that delivers rows is not late.
 
 **Cost.** A worker that becomes slow after the pass keeps its row files until then, and until it would need as long again. A holder that is silent but sends heartbeats is replaced after four passes
-plus the scan instead of 8 s plus the scan: 28 s instead of 18 with 5M rows (calculated). A machine whose pass takes over 2.5 times the median is still replaced, with or without a fault.
+plus the scan instead of 8 s plus the scan: 28 s instead of 18 with 5M rows (calculated). A machine whose pass takes 2.5 times the median and 8 s more is still replaced, with or without a fault.
+
+**At 300 workers,** a first version without those 8 s [still scanned](holder-replacement.md#measurements) in three of four nights, for one to three holders that were really slow.
 
 **Tests.** `RebuildWorkTest.rebuildsWithoutAFaultReplaceNoRowFile`, unchanged, which failed on twelve of twelve seeds. `ReplacementPolicyTest` has the rule, and `SuccessiveLossesTest` the backlog.

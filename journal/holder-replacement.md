@@ -11,11 +11,11 @@ A scan takes as long as the last one, and at least the estimate. Down holders an
 
 | Situation | The delay | Judged |
 |---|---|---|
-| The pass | The rest of its pass, and the time by which sending all its rows would outlast `shards`. Both follow from its median slice. The scan is free, since the cores are idle | Once half of the holders have finished |
+| The pass | The rest of its pass, and the time by which sending all its rows would outlast `shards`. Both follow from its median slice. No scan is added, since the cores are idle, but the rest of the pass must itself exceed 8 s | Once half of the holders have finished |
 | `shards` | The time for its running tasks and the export of its queued ones. It must also exceed the elapsed time | Once the median holder has finished |
 | Silence | The time since it last delivered to two callers, or half of that for one. A slow mark drops the 8 s and the second caller | Always |
 
-In the pass this comes to 2.5 times the median holder's duration. A scan that is due also replaces every holder above 1.7 times, where its exports would delay `shards`.
+In the pass this comes to 2.5 times the median holder's duration if that is 6 s, and 3.7 times if it is 3 s. A scan that is due also replaces every holder whose delay exceeds 8 s.
 One scan runs at a time. It ends with the dispatch of its batches in the pass, and afterwards with the replies of half of the workers.
 
 **Thresholds.** Removed: `HOLDERS_PER_OUTLIER`, `OUTLIER_FACTOR`, `OUTLIER_MARGIN`, `MIN_RECENT_DURATION`, `MAX_LATE_DELAY`, `LATE_END_RATIO`, `MIN_FINISHED_TASK_COUNT`, `RELIEVED_FRACTION`,
@@ -34,8 +34,16 @@ Added: `TOLERANCE_FACTOR` and `SHARDS_DURATION_RATIO`. `MIN_DELAY`, the 4 s of o
 
 A third of the core left such a worker's build 8% of it, against 65%, because its queries and messages do not shrink.
 
+At 300 workers the first version of the rule still scanned in three of four nights without a fault, for 35, 24 and 8 row files (measured; the last with prints, and in `shards`). The five holders of the first two read their
+slices at a third to two fifths of the median speed, and the host withheld 45% of the core from one. But the pass took only 3 to 4 s, so they would have ended 2 to 7 s after the decision (calculated), and the scan took 5 to 8.
+Their emptied workers also spoilt the next placement. Hence the 8 s for the rest of the pass. **That version has not been measured on separate machines.**
+
 ## Wrong guesses
 
+- **A holder that is slow in the pass stays so.** Among 300 workers, half of the last eight in `shards` had been as fast as the median in the pass.
+- **The median slice alone.** It gave 2.6 times the median for holders whose progress gave 2.0 to 2.2. The lower estimate now counts.
+- **Judging only holders with four finished slices.** The slowest had too few, missed the scan for another, and was then excused by that scan (1 of 8 seeds). It now joins a scan, but starts none.
+- **One call of a scan per sort slot.** A leader with one core sends about 1,200 calls a second (from its samples), and 400 workers would need 5,600. Larger batches take 49 to 55 calls instead of 92 to 101 in `RebuildWorkTest`.
 - **Each owner scans its slices in one call.** That saved the leader 5,600 calls at 400 workers. But a worker has only four peers for its chunks, and the peers of the replaced ones got up to 46 batches instead of 14.
   They ended 7 s after the median worker. The pass dispatches the scan again, so that idle replicas take over. A scan after the pass still has this tail, until its pulls are hedged.
 - **Extrapolating a holder's finished share.** A pause of 3 s at the start of a pass of 4 s would look like a quarter of the speed (calculated). The median slice ignores it.
@@ -48,7 +56,8 @@ A third of the core left such a worker's build 8% of it, against 65%, because it
 
 It keeps the pass and the shards that live workers have finished. But it had each of their indexes replicated again, to another copyset. A worker now repeats its last reply, and the leader restores only
 the lost replicas. With the leader and 2 of 12 workers lost halfway, live workers wrote 335 to 359 index files for 107 to 112 shards (four seeds), instead of 396 and 408 (two seeds; simulated).
-The finished shards of the lost workers are built again, which also gives them row files. No shard starts until the scan has ended.
+The finished shards of the lost workers are built again, which also gives them row files. No shard starts until the scan has ended. With 15 of 300 workers and the leader killed, a night took 66 s against 47 and 49 (measured once).
+The new leader took 3.4 s to decide, with a saturated core, and the scan 7 s, of which half was the tail of its owners.
 
 ## Options that were not built
 

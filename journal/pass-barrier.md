@@ -14,7 +14,9 @@ Profiles of three of 66 one-core workers with 5M `manifold` rows each and two le
 | Minima, grouping, counts and copies | 115 |
 
 That is 2.8 s, and the queries and the host leave 65 to 70% of the core. The median holder thus needs 4.5 s. The machines differ widely: in one night the holders ended after 1.5 to 8.2 s.
-The leader's serial steps are small: `Collect results` took 0.09 to 0.18 s, and `Place subtrees` 0.11 to 0.23 s. Workers waited for the disk for at most 1% of the phase.
+The leader's serial steps are small there: `Collect results` took 0.09 to 0.18 s, and `Place subtrees` 0.11 to 0.23 s. Workers waited for the disk for at most 1% of the phase.
+
+At 300 workers, `partition` took 8 to 10 s without a scan (measured): 0.5 s until the first batch, 3 to 4 s for the median holder, 6.5 for the last, and 0.8 to 2.6 s for `Place subtrees` on a leader with one core and a cold compiler.
 
 ## Changes
 
