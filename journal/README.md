@@ -35,12 +35,27 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [two-billion-rows](two-billion-rows.md) | The rebuild from row files on 36 and on 400 machines |
 | | [ten-million-rows-per-worker](ten-million-rows-per-worker.md) | 10 million rows per worker, on 66 and on 496 machines |
 | | [time-table-0.5.0](time-table-0.5.0.md) | Where the time of a night goes at 2 billion rows, and what starts K500 |
+| | [night-at-full-size](night-at-full-size.md) | The time table of 0.6.0 beside 0.5.0, and what stands in the way |
+| | [night-on-66-workers](night-on-66-workers.md) | Successive commits on one cluster |
+| | [faults-on-30-workers](faults-on-30-workers.md) | Nights and queries with dead workers, slow workers and an overload |
+| | [serial-training](serial-training.md) | Pushing levels without a barrier, and the pull of the samples |
+| | [pass-barrier](pass-barrier.md) | Where the time of `partition` goes |
+| | [holder-replacement](holder-replacement.md) | One rule for slow holders, and why row files get no second copy |
+| | [speed-placement](speed-placement.md) | Placing by speed, and moving work only when that pays |
+| | [pull-calls](pull-calls.md) | Fewer and cheaper calls for pulls |
+| | [partly-cached-rows](partly-cached-rows.md) | Row files that the page cache has partly lost |
+| | [avx2-row-time](avx2-row-time.md) | The limit of a row on AVX2, and why filters and code reuse do not pay |
+| | [short-commit](short-commit.md) | The end of a night |
 | | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
 | | [id-gaps](id-gaps.md) | Runs of ids in chunk files, their repair, and a payload per row |
 | | [attribute-storage](attribute-storage.md) | Labels and attributes in one column file, and their cost in an import |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [standby-filters](standby-filters.md) | Making a partial box cheap on another replica |
+| | [query-calls](query-calls.md) | The calls of a query on 400 workers |
+| | [search-shedding](search-shedding.md) | Shedding the searches of a slow worker |
+| | [shard-priorities](shard-priorities.md) | Which indexes stay resident |
+| | [scan-prefetch](scan-prefetch.md) | Overlapping the cache misses of a single probe |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
 | | [search-speed](search-speed.md) | Splitting hyperplanes, and reading candidates last |
 | | [batch-scan](batch-scan.md) | Shared codebooks, aligned tiles, mapped rows, and why 8 times Faiss was missed |
@@ -509,3 +524,4 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K900](K900-erased-name-diverges.md): a restore during the upgrade made the coordinators' catalogs differ
 - [K901](K901-resumed-import-of-0.5.0.md): an import of 0.5.0 was resumed with the new readers
 - [K902](K902-request-above-the-level.md): a request that needs feature level 2 got status 500 at level 1
+- [K910](K910-pass-of-an-earlier-term.md): a leader that was elected again waited for its earlier pass for ever
