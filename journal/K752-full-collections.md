@@ -12,13 +12,16 @@ The dropped block stayed on the heap while its successor was allocated. Sorts fo
 
 Standing at the threshold also made each patch's table of 36 MB start a marking cycle. A cycle takes 0.08 s of the core, and 0.06 s more in the entry barriers of compiled methods, which it arms again.
 
-**A first fix** gave a block a quarter more room and held it for 5 s, limited the indexes during a build, and raised the threshold. On 300 workers it left 4 and 8 full collections in two nights, **all of a second kind:**
-the heap held only 1.2 to 1.4 GB, but had no 19 contiguous regions for a block. Old regions, sorted runs and survivors were scattered over it.
+**A first fix** gave a block a quarter more room and held it for 5 s, limited the indexes during a build, and raised the threshold. On 300 workers it left 4, 8, 31, 21 and 20 full collections in five nights, **nearly all of a second kind:**
+the heap held mostly 1.1 to 1.6 GB, but had no 19 contiguous regions for a block. Old regions, sorted runs and survivors were scattered over it.
+
+With 10M rows on each of 30 workers it left 4, 56 and 58. There, a builder without a task filled the cache with the next version, beside row blocks that no pool counted. Its next task found up to 93% of the heap live.
+Loading that version during the build was my own addition.
 
 **Fix.**
 
 - `ShardBlockPool` keeps one block per task slot, large enough for any shard, **from build to build.** The first build allocates them in an empty heap. They are dropped only while the pools need their memory.
-- While build tasks run, the serving and upcoming indexes take at most 3/8 of the heap. Standby indexes yield an eighth of the heap at a build's start, instead of one at a time. See [shard-priorities.md](shard-priorities.md).
+- Until the commit, the serving and upcoming indexes take at most 3/8 of the heap. A larger version is loaded at its commit, in place of the blocks. Standby indexes yield an eighth of the heap at a build's start, instead of one at a time. See [shard-priorities.md](shard-priorities.md).
 - Marking starts at 70% instead of 65%.
 
 Measured on 66 workers with 5M rows each, per night. The programs ran in this order, and differ in other changes too.
@@ -29,7 +32,8 @@ Measured on 66 workers with 5M rows each, per night. The programs ran in this or
 | The priorities alone, with a third of the heap for standbys | 9.2, 8.7, 8.6, 9.3, 9.3 | 0.8 to 0.9 | 6, 0, 0, 1, 0 | 1, 0, 0, 0, 0 |
 | The first fix | 6.5, 5.7 | 0.6, 0.5 | 0, 1 | 0, 0 |
 
-On the 300 workers the first fix had 7.3 and 8.5 cycles, with 0.9 and 1.0 s. The final fix came after that run.
+On the 300 workers the first fix had 7.3 and 8.5 cycles, with 0.9 and 1.0 s.
+With the kept blocks, but not yet the limit for idle builders, a night on the 30 workers had 2 full collections, although they held up to 18M rows. The whole fix was not measured for this entry.
 
 **Cost.** A worker's two blocks keep 330 MB of its heap, which no pool counts while they are free. A hedge during a night may wait for its index. With 10M rows, the commit loads about 12 indexes from the disk.
 Both versions then need the blocks' memory, so the next night allocates them again, and may still meet a full collection.
@@ -64,6 +68,6 @@ Huge pages are now the default where the heap is touched at the start; [without 
 **Wrong guess.** I expected the collector to be most of the JVM's 9 s. On the 66 workers it had 1.0 s, and the entry barriers 0.6. The optimizing compiler had 8.7, 2.5 and 1.0 s in the first three nights after a start, and the virtual
 threads and disk threads 2.5 s, which is the build's own work. Write barriers, page faults (0.13 s) and deoptimization were negligible.
 
-**Tests.** `ShardBlockPoolTest` checks that unequal shards share a block, and that it outlasts collections. `SmallHeapTest.indexesLeaveRoomWhileABuildTaskRuns` and
+**Tests.** `ShardBlockPoolTest` checks that unequal shards share a block, and that it outlasts collections. `SmallHeapTest.indexesLeaveRoomUntilTheCommit` and
 `standbyIndexesYieldAtTheStartOfABuildAndReturnAfterIt` check the limits. Each failed with its mechanism disabled.
 No test counts full collections, which depend on timing.

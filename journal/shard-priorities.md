@@ -12,8 +12,8 @@ An index has one of four `ShardPriority` values. The indexes of a priority get w
 
 | Priority | Limit, together with the higher ones | An excess |
 |---|---|---|
-| Serving | 3/7 of the heap | loses its codes, least recently used first |
-| Upcoming | 5/8, less the other pools; it is loaded only up to 3/8 while build tasks run | is evicted, and loaded once the worker has no task |
+| Serving | 9/16 of the heap, and 7/16 while a build runs | loses its codes, least recently used first |
+| Upcoming | 5/8, less the other pools; before the commit it is loaded only up to 3/8 | is evicted, and loaded once the worker has no task, or at the commit |
 | Requested in the last minute: a standby, or of an older version | 5/8; it yields to a build only above 13/16 | loses its codes |
 | Standby | 9/32, and 5/32 while a build runs | is evicted |
 
@@ -42,7 +42,11 @@ One pinned one-core worker with 5M `manifold` rows and half the usual heap, whic
 | 0.5.0's rules | 14.9, 14.6, 13.0 | 0.07, 0.09, 0.05 | 188, 231, 78 | 171, 333, 325 |
 | Priorities | 13.3, 14.6, 14.2 | 0.48, 0.45, 0.51 | 59, 63, 103 | 66, 309, 340 |
 
-That p99 is the slowest of about 40 queries, so only the warm nights suggest a gain. Ten million rows on separate machines were not measured for this entry.
+That p99 is the slowest of about 40 queries, so only the warm nights suggest a gain.
+
+On 30 workers with 10M rows each, a night with 0.5.0's serving limit of 3/7 had 23 loads on demand, and a p99 of 0.76 s after the switch against 0.70 s before the night.
+**Three later nights had 154 to 175, and one a p99 of 5.3 s.** Full disks and slow machines had left up to 37 shards on a worker, or 1.1 GB. Two such versions cannot be resident together, and one exceeded the limit, so
+its codes were paged. The limit is now 9/16 outside a build; that was not measured. A worker with more than about 20 shards of 30 MB still loads the remainder after the switch.
 
 The commit is longer because it now loads the whole version. With 10M rows and a disk of 500 MB/s, that is about a second for the 12 indexes that did not stay (calculated).
 

@@ -298,6 +298,23 @@ class SmallHeapTest {
         });
     }
 
+    /** A worker with 10M rows per 4 GiB needs half of its heap once it also answers for a dead one. */
+    @Test
+    void servingIndexesCanTakeHalfOfTheHeapWithoutABuild() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 39 * TENTH_HEAP_ROW_COUNT);
+            requireSmallAnswers(scripted, 1);
+            scripted.client.sleep(Duration.ofSeconds(10));
+            openedNames.clear();
+
+            requireSmallAnswers(scripted, 1);
+
+            assertThat(budgets).anyMatch(budget -> getResidentBytes(budget) > 8 * HEAP_BYTES * 45 / 100);
+            assertThat(openedNames).noneMatch(BlobKind.INDEX::matchesName);
+        });
+    }
+
     /** The indexes of an older version have the priority of a requested standby index. */
     @Test
     void requestedIndexesDoNotDisplaceIdleServingOnes() {

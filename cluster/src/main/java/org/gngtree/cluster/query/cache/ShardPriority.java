@@ -10,7 +10,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
  */
 enum ShardPriority {
     /** This worker answers the queries of a latest version for it. */
-    SERVING(3.0 / 7, true),
+    SERVING(9.0 / 16, true),
     /** This worker will answer for it once a running build commits. */
     UPCOMING(1, false),
     /** A standby index, or one of an older version, that a request has used recently. */
@@ -33,10 +33,12 @@ enum ShardPriority {
 
     /** Returns how many bytes the indexes of this priority and of all higher ones may take now. */
     long computeLimitBytes(MemoryBudget memory, Catalog catalog) {
-        // Standby indexes yield to a build at its start, so that one marking cycle frees them all.
-        long yieldedBytes = this == STANDBY && catalog.findProgressingBuild().isPresent()
-                ? memory.getLimitBytes(MemoryPool.BUILD_TASKS)
-                : 0;
+        // A limit falls at the start of a build, and not with each of its reservations, so that one marking cycle frees
+        // the excess.
+        boolean isBuilding = catalog.findProgressingBuild()
+                .filter(build -> build.version() == null)
+                .isPresent();
+        long yieldedBytes = isBuilding ? memory.getLimitBytes(MemoryPool.BUILD_TASKS) : 0;
         return Math.min(
                 memory.getFractionBytes(maxHeapFraction) - yieldedBytes,
                 memory.getShardCacheCapacity(isSearched ? MemoryPool.SERVING_FRACTION : MemoryPool.BORROWING_FRACTION));
