@@ -323,6 +323,14 @@ class ChangedWorkersRestoreTest {
 
     /** Stops all nodes, and leaves the file {@code name} only on {@code workers}. */
     private void moveFile(String name, List<String> workers) {
+        // The file of a timed-out attempt would make the decision wait for the stopped workers.
+        scenario.scripted.convergence.waitUntilResolved(
+                "tentative edits",
+                () -> cluster.getNodes().stream()
+                        .flatMap(node -> node.getMachine().getDisk().getFiles().keySet().stream())
+                        .filter(file -> file.startsWith("tentative-"))
+                        .findFirst()
+                        .orElse(null));
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
         copyFile(name, workers);
         cluster.listNodes(node -> !workers.contains(node.getName()))
