@@ -14,7 +14,7 @@ the [placement](subtree-placement.md) follows it. Each block descends all levels
 - **All other rows** of a batch form one *run*, whose segments end at subtrees. A run has at most 65,536 such ends: beyond that, small subtrees share a
   segment, and the builder drops the rows that it did not ask for. A fixed minimum of 8 rows per segment was my first plan. In a night, a few hundred strays of
   one run would then span all shards, and every builder would fetch some.
-- **Runs stay on the heap** up to a fifth of it. A one-core worker keeps only the rows that leave its row files there, up to a sixteenth.
+- **Runs stay on the heap** up to a fifth of it. A one-core worker keeps only the rows that leave its row files there; see [pull-calls.md](pull-calls.md#on-300-workers).
 - **The leader learns** the counts by subtree through the reduce tree, and for each worker its 256 largest counts per batch and a bitmap of at most 4 KB of the
   subtrees of which it has rows. A builder calls only those workers.
 - **Each partition's counts are stored with its run,** so a new leader, or a pass that is repeated after the loss of a row file, rereads no finished partition.
