@@ -36,3 +36,6 @@ The figures are means of six workers' profiles of one night, which had replaced 
 
 `PullCallTest` counts 0 reads of scratch files, against 676 to 1,756 without the resident segments (simulated, three seeds), and `SubtreeSinkTest` covers each way in which the exemption ends.
 A wrong exemption cannot give a wrong tree: a subtree with a surplus row fails its count.
+
+**A seed-dependent test.** `ReplyPrefetchTest` failed on 2 of 36 seeds because no shard was waiting any more. It delays the reports of a dead holder, but the leader had replaced that holder for its
+predicted backlog. The test now also checks which tasks called for the replacement, which does not depend on its time.

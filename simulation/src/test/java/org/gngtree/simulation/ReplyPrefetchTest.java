@@ -58,6 +58,7 @@ class ReplyPrefetchTest implements ClusterListener {
     private final Map<String, Set<ShardTask>> prefetchedTasksBySource = new TreeMap<>();
     private final Set<ShardTask> runningTasks = new HashSet<>();
     private final Set<ShardTask> finishedTasks = new HashSet<>();
+    private final Set<ShardTask> tasksWithReplacements = new HashSet<>();
     private int maxRequestedShardCount;
     private int prefetchReplyCount;
     private int shardReplyCount;
@@ -143,12 +144,14 @@ class ReplyPrefetchTest implements ClusterListener {
             scripted.client.sleep(Duration.ofSeconds(1));
 
             Set<ShardTask> prefetchedTasks = prefetchedTasksBySource.getOrDefault(holder, Set.of());
-            assertThat(runningTasks).isNotEmpty().doesNotContainAnyElementsOf(prefetchedTasks);
+            assertThat(runningTasks).noneMatch(prefetchedTasks::contains);
             assertThat(finishedTasks)
                     .filteredOn(prefetchedTasks::contains)
                     .hasSizeGreaterThan(
                             catalog.shardLayouts().get(buildId).builders().size() / 3);
             assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+            // The leader can replace the holder for its backlog, without the delayed reports.
+            assertThat(tasksWithReplacements).isNotEmpty().doesNotContainAnyElementsOf(prefetchedTasks);
         });
     }
 
@@ -169,8 +172,11 @@ class ReplyPrefetchTest implements ClusterListener {
         Transport transport = new ObservedTransport(runtime.transport(), (address, method, request, reply) -> {
             switch (method) {
                 case SHARD_METHOD -> recordShardCall(address, request, reply);
-                case PREFETCH_METHOD ->
+                case PULL_METHOD -> recordPull(descriptor.name(), request);
+                case PREFETCH_METHOD -> {
+                    recordPull(descriptor.name(), request);
                     reply.thenAccept(bytes -> recordPrefetch(descriptor.name(), address, request, bytes));
+                }
                 default -> {}
             }
         });
@@ -184,6 +190,14 @@ class ReplyPrefetchTest implements ClusterListener {
         runningTasks.add(task);
         reply.whenComplete((_, _) -> runningTasks.remove(task));
         reply.thenRun(() -> finishedTasks.add(task));
+    }
+
+    private void recordPull(String builder, byte[] request) {
+        JsonNode message = decodeMessage(request);
+        if (message.get("job").get("sourceGeneration").intValue() > 0) {
+            JsonNode treeNodeIds = message.has("shards") ? message.get("shards").get(0) : message.get("treeNodeIds");
+            tasksWithReplacements.add(new ShardTask(builder, treeNodeIds.toString()));
+        }
     }
 
     /** The reply has an empty element for a shard with too many rows, and none while {@code source} is sorting. */
