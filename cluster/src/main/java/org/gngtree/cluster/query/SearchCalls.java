@@ -1,8 +1,7 @@
 package org.gngtree.cluster.query;
 
-import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.gngtree.api.ApiException;
@@ -14,6 +13,7 @@ import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.WorkCounters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The running calls of one {@link Scatter} of searches, and the counterpart of {@link RunningRequests}. Each call has its own request id,
@@ -24,7 +24,7 @@ public final class SearchCalls {
     private final WorkerLatencies latencies;
     private final RpcMethod<Long, Boolean> checkMethod;
     private final RpcMethod<Long, Boolean> cancelMethod;
-    private final Map<CompletableFuture<?>, Call> runningCalls = new ConcurrentHashMap<>();
+    private final IdentityHashMap<CompletableFuture<?>, Call> runningCalls = new IdentityHashMap<>();
     private Consumer<String> lateNodeListener = _ -> {};
     private volatile boolean hasRemoteCall;
     private volatile boolean hasRemoteReply;
@@ -64,9 +64,9 @@ public final class SearchCalls {
             hasRemoteCall = true;
         }
         CompletableFuture<R> call = sender.apply(requestId);
-        runningCalls.put(call, new Call(name, requestId));
+        addCall(call, new Call(name, requestId));
         call.whenComplete((_, error) -> {
-            runningCalls.remove(call);
+            removeCall(call);
             ApiException failure = error == null ? null : Tasks.toApiException(error);
             if (failure != null && failure.getCode() == ErrorCode.OVERLOADED) {
                 lateNodeListener.accept(name);
@@ -83,6 +83,18 @@ public final class SearchCalls {
         return hasRemoteCall && !hasRemoteReply;
     }
 
+    private synchronized void addCall(CompletableFuture<?> future, Call call) {
+        runningCalls.put(future, call);
+    }
+
+    private synchronized void removeCall(CompletableFuture<?> future) {
+        runningCalls.remove(future);
+    }
+
+    private synchronized @Nullable Call findCall(CompletableFuture<?> future) {
+        return runningCalls.get(future);
+    }
+
     private boolean isRemote(String name) {
         return !name.equals(node.getName());
     }
@@ -95,7 +107,7 @@ public final class SearchCalls {
 
     /** The node counts as stalled for other requests until it confirms progress or ends the call. */
     private CompletableFuture<Boolean> startCheck(String name, CompletableFuture<?> future) {
-        Call call = runningCalls.get(future);
+        Call call = findCall(future);
         if (call == null) {
             return CompletableFuture.completedFuture(true);
         }
@@ -112,7 +124,7 @@ public final class SearchCalls {
     }
 
     private void cancelCall(CompletableFuture<?> future) {
-        Call call = runningCalls.get(future);
+        Call call = findCall(future);
         if (call != null) {
             node.peers().startCall(call.nodeName, cancelMethod, call.requestId);
         }
