@@ -12,7 +12,7 @@ A caller reports a worker whose kNN search needs a progress check, after at leas
 | A worker is late in a period if it has three times the mean worker's reports | In a general overload, moving searches only adds work |
 | Once its late periods exceed the others by four, each further one sheds a quarter of its shards | The reports of one pause span up to three periods |
 | The first quarter returns after 30 s without that, and the others six periods apart. The quarters are fixed by the index's name | The substitutes know their shards from the heartbeat reply, and keep those indexes as serving ones |
-| All workers together shed the shards of a tenth of the workers at most, or of one | A substitute's search costs more |
+| At most a tenth of the workers shed, or one. Down workers count too | A substitute's search costs more, and its index takes memory |
 | A worker that counts as slow and is late sheds all at once | As in 0.5.0 |
 
 A worker that sheds anything is also the last choice as a relay and for measurements. Below feature level 2 the heartbeat reply has no quarters, so a worker keeps its searches until it has reached all four.
@@ -39,6 +39,10 @@ On 300 separate workers, two nights without a fault shed nothing. In a third, wh
 The latency had risen before the first of those seven, but whether shedding helped or harmed is not known. A night that lost 15 workers and the leader had 1.9 s, and no failed query (measured once each, before the two corrections).
 
 **At first each quarter took 30 s to return.** `BusyWorkerTest.probeOfOverASecondMarksAWorkerAsSlowUnlessItIsBusy` then failed on three of six seeds, because a recovered worker still had no search after a minute.
+
+**A failure on 30 separate workers with 10M rows each.** An earlier night had left four workers without shards, so others held more than their memory serves. With two more dead and no build, the p99 was 36 s; it had been 0.8 s
+in an earlier run with even shards. Five workers shed up to three quarters each, onto substitutes that were saturated too. The limit then counted quarters, and not the down workers. It now counts workers, the down ones included, which allows no
+further shedding in that state. How much of the 36 s was due to shedding is not known, and **the new limit was not measured.** The leader still does not know whether a substitute has memory for the index.
 
 **Limit.** A worker that gets less than about one search a second is reported too seldom to shed, unless it counts as slow.
 

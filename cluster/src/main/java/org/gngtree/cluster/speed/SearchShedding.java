@@ -26,7 +26,10 @@ final class SearchShedding {
     /** The periods between the returns of two quarters, which suffice to show that the first was too early. */
     private static final int RETURN_PERIOD_COUNT = MIN_LATE_PERIOD_COUNT + 2;
 
-    /** A search on a substitute costs more, so all workers together shed at most the shards of one in this many, or of one. */
+    /**
+     * A search on a substitute costs more, and its index takes memory, so at most one in this many workers sheds, or one.
+     * Down workers count too, because their shards already load the substitutes; they only give way to a worker that counts as slow.
+     */
     private static final int WORKERS_PER_SHEDDING_WORKER = 10;
 
     private final Map<String, Integer> reportCounts = new HashMap<>();
@@ -48,7 +51,7 @@ final class SearchShedding {
     }
 
     /** Evaluates the reports since the last call. */
-    void endPeriod(Set<String> liveWorkers, Set<String> slowNodes, long nanoTime) {
+    void endPeriod(Set<String> liveWorkers, int downWorkerCount, Set<String> slowNodes, long nanoTime) {
         reportCounts.keySet().retainAll(liveWorkers);
         int totalCount =
                 reportCounts.values().stream().mapToInt(Integer::intValue).sum();
@@ -58,18 +61,20 @@ final class SearchShedding {
                         < (long) LATE_REPORT_FACTOR * totalCount);
         lateWorkers.forEach(name -> workers.computeIfAbsent(name, _ -> new Worker(nanoTime)));
         workers.keySet().retainAll(liveWorkers);
-        int freeQuarterCount = QUARTER_COUNT * Math.max(1, liveWorkers.size() / WORKERS_PER_SHEDDING_WORKER)
-                - workers.values().stream()
-                        .mapToInt(worker -> worker.shedQuarterCount)
-                        .sum();
+        int maxSheddingCount = Math.max(1, liveWorkers.size() / WORKERS_PER_SHEDDING_WORKER);
+        long sheddingCount = workers.values().stream()
+                .filter(worker -> worker.shedQuarterCount > 0)
+                .count();
         Map<String, Integer> newCounts = new TreeMap<>();
         for (Map.Entry<String, Worker> entry : workers.entrySet()) {
             Worker worker = entry.getValue();
-            int step = worker.computeStep(
-                    lateWorkers.contains(entry.getKey()), slowNodes.contains(entry.getKey()), nanoTime);
-            step = Math.min(step, Math.clamp(freeQuarterCount, 0, QUARTER_COUNT - worker.shedQuarterCount));
-            worker.shedQuarterCount += step;
-            freeQuarterCount -= step;
+            boolean isSlow = slowNodes.contains(entry.getKey());
+            int step = worker.computeStep(lateWorkers.contains(entry.getKey()), isSlow, nanoTime);
+            long otherCount = sheddingCount - Integer.signum(worker.shedQuarterCount);
+            if (step < 0 || otherCount + (isSlow ? 0 : downWorkerCount) < maxSheddingCount) {
+                worker.shedQuarterCount = Math.min(QUARTER_COUNT, worker.shedQuarterCount + step);
+            }
+            sheddingCount = otherCount + (worker.shedQuarterCount > 0 ? 1 : 0);
             if (worker.shedQuarterCount > 0) {
                 newCounts.put(entry.getKey(), worker.shedQuarterCount);
             }

@@ -83,13 +83,17 @@ public final class SpeedTracker {
     }
 
     private void endSheddingPeriod(Catalog catalog, Set<String> timedOutNodes, Set<String> slowNodes, long nanoTime) {
-        Set<String> liveWorkers = catalog.members().values().stream()
+        Map<Boolean, Set<String>> workersByTimeout = catalog.members().values().stream()
                 .map(Member::descriptor)
-                .filter(node -> node.role() == NodeRole.WORKER && !timedOutNodes.contains(node.name()))
+                .filter(node -> node.role() == NodeRole.WORKER)
                 .map(NodeDescriptor::name)
-                .collect(Collectors.toSet());
+                .collect(Collectors.partitioningBy(timedOutNodes::contains, Collectors.toSet()));
         Map<String, Integer> oldCounts = shedding.getShedQuarterCounts();
-        shedding.endPeriod(liveWorkers, slowNodes, nanoTime);
+        shedding.endPeriod(
+                workersByTimeout.getOrDefault(false, Set.of()),
+                workersByTimeout.getOrDefault(true, Set.of()).size(),
+                slowNodes,
+                nanoTime);
         shedding.getShedQuarterCounts().forEach((name, count) -> {
             if (count > oldCounts.getOrDefault(name, 0)) {
                 LOG.info("Searches on {} are late, so other replicas answer for {}/4 of its shards", name, count);

@@ -16,6 +16,7 @@ class SearchSheddingTest {
 
     private final SearchShedding shedding = new SearchShedding(0);
     private Set<String> slowNodes = Set.of();
+    private int downWorkerCount;
     private int seconds;
 
     @Test
@@ -59,11 +60,21 @@ class SearchSheddingTest {
     }
 
     @Test
-    void allWorkersTogetherShedATenthOfTheShardsAtMost() {
+    void atMostATenthOfTheWorkersShed() {
+        assertThat(runPeriods(4, createNames(8))).hasSize(3);
         Map<String, Integer> counts = runPeriods(100, createNames(8));
 
-        assertThat(counts.values().stream().mapToInt(Integer::intValue).sum()).isEqualTo(12);
+        assertThat(counts).hasSize(3);
         assertThat(runPeriods(100, createNames(8))).isEqualTo(counts);
+    }
+
+    @Test
+    void downWorkersUseUpTheLimitExceptForAWorkerThatCountsAsSlow() {
+        downWorkerCount = 3;
+        assertThat(runPeriods(100, createNames(2))).isEmpty();
+
+        slowNodes = Set.of(WORKER);
+        assertThat(runPeriods(100, createNames(2))).isEqualTo(Map.of(WORKER, 4));
     }
 
     @Test
@@ -80,7 +91,11 @@ class SearchSheddingTest {
     private Map<String, Integer> runPeriods(int periodCount, Set<String> lateWorkers) {
         for (int period = 0; period < periodCount; period++) {
             shedding.addReport(lateWorkers);
-            shedding.endPeriod(WORKERS, slowNodes, Duration.ofSeconds(++seconds).toNanos());
+            shedding.endPeriod(
+                    WORKERS,
+                    downWorkerCount,
+                    slowNodes,
+                    Duration.ofSeconds(++seconds).toNanos());
         }
         return shedding.getShedQuarterCounts();
     }
