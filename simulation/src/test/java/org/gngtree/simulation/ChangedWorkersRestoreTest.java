@@ -193,6 +193,8 @@ class ChangedWorkersRestoreTest {
     void rowsOfADestroyedPieceAreDroppedOnlyOnRequest(boolean keepsRowFile) {
         runWithSplitChunk((restoreLog, piece) -> {
             piece.listBlobNames().stream().skip(keepsRowFile ? 1 : 0).forEach(scenario::destroyFile);
+            // A power loss could undo the deletion of the piece that a duplicate of the removal has written.
+            scenario.stopNodesCleanly();
             scenario.forceRecovery(restoreLog, List.of());
             client.sleep(Duration.ofMinutes(3));
 
