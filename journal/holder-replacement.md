@@ -38,6 +38,15 @@ At 300 workers the first version of the rule still scanned in three of four nigh
 slices at a third to two fifths of the median speed, and the host withheld 45% of the core from one. But the pass took only 3 to 4 s, so they would have ended 2 to 7 s after the decision (calculated), and the scan took 5 to 8.
 Their emptied workers also spoilt the next placement. Hence the 8 s for the rest of the pass. **That version has not been measured on separate machines.**
 
+On 30 workers with 10M rows each, two nights without a fault replaced two and four holders, also before that change. In the second, with cold compilers, one holder at about 2.5 times the median caused a scan of 15 s,
+which emptied three lesser laggards too. **Today's rule would probably do the same.** Slow machines and a third of a core overlap: the latter measured about 3 times the median.
+
+| Stricter rule, not kept | Seeds on which a worker with a third of the speed stayed too long (simulated) |
+|---|--:|
+| None | 0 of 20 |
+| Only a holder whose rest exceeds the median pass joins a scan | 1 of 12 |
+| That, and 2.75 times the median instead of 2.5 | 3 of 12 |
+
 ## Wrong guesses
 
 - **A holder that is slow in the pass stays so.** Among 300 workers, half of the last eight in `shards` had been as fast as the median in the pass.
@@ -56,7 +65,7 @@ Their emptied workers also spoilt the next placement. Hence the 8 s for the rest
 
 It keeps the pass and the shards that live workers have finished. But it had each of their indexes replicated again, to another copyset. A worker now repeats its last reply, and the leader restores only
 the lost replicas. With the leader and 2 of 12 workers lost halfway, live workers wrote 335 to 359 index files for 107 to 112 shards (four seeds), instead of 396 and 408 (two seeds; simulated).
-The finished shards of the lost workers are built again, which also gives them row files. No shard starts until the scan has ended. With 15 of 300 workers and the leader killed, a night took 66 s against 47 and 49 (measured once).
+The finished shards of the lost workers are built again, which also gives them row files. No shard starts until the scan has ended. With 15 of 300 workers and the leader killed, a night took 66 s against 48 and 50 (measured once).
 The new leader took 3.4 s to decide, with a saturated core, and the scan 7 s, of which half was the tail of its owners.
 
 ## Options that were not built
