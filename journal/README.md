@@ -54,6 +54,8 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [standby-filters](standby-filters.md) | Making a partial box cheap on another replica |
 | | [query-calls](query-calls.md) | The calls of a query on 400 workers |
 | | [search-shedding](search-shedding.md) | Shedding the searches of a slow worker |
+| | [build-floor](build-floor.md) | A floor for builds, without demoting searches |
+| | [overload-admission](overload-admission.md) | Refusing an overload before the first call |
 | | [shard-priorities](shard-priorities.md) | Which indexes stay resident |
 | | [scan-prefetch](scan-prefetch.md) | Overlapping the cache misses of a single probe |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
@@ -525,3 +527,4 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K901](K901-resumed-import-of-0.5.0.md): an import of 0.5.0 was resumed with the new readers
 - [K902](K902-request-above-the-level.md): a request that needs feature level 2 got status 500 at level 1
 - [K910](K910-pass-of-an-earlier-term.md): a leader that was elected again waited for its earlier pass for ever
+- [K950](K950-pinned-carriers.md): a node deadlocks during its start

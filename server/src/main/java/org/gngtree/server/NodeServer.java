@@ -53,6 +53,7 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 /** Assembles the process of one node from its configuration. A node has no shutdown procedure: any signal may end it. */
 public final class NodeServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+    private static final Duration CARRIER_TIMEOUT = Duration.ofSeconds(5);
 
     private final ConfigurationDirectory files;
     private final ClusterConfiguration configuration;
@@ -73,7 +74,8 @@ public final class NodeServer {
     public static void run(Path configurationDirectory, String nodeName, List<Path> dataDirectories)
             throws IOException {
         var server = new NodeServer(configurationDirectory, nodeName);
-        try (DataDirectories directories = server.openDataDirectories(dataDirectories)) {
+        try (DataDirectories directories = server.openDataDirectories(dataDirectories);
+                var _ = CarrierWatchdog.startWatchdog(CARRIER_TIMEOUT)) {
             // The gRPC library of Ratis logs through java.util.logging.
             SLF4JBridgeHandler.removeHandlersForRootLogger();
             SLF4JBridgeHandler.install();
