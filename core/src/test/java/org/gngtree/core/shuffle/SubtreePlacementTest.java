@@ -70,6 +70,33 @@ class SubtreePlacementTest {
     }
 
     @Test
+    void sharesApproachTheSpeedsOverSomeNightsAndThenStay() {
+        double[] speeds = createWeights(WORKER_COUNT);
+        speeds[3] = 0.7;
+        WorkerShares shares = new WorkerShares();
+        int[] workers = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(1);
+        long evenShare = totalRowCount / WORKER_COUNT;
+
+        for (int night = 0; night < 21; night++) {
+            workers = placeNight(workers, speeds, shares);
+        }
+
+        assertThat(sumLoads(workers, WORKER_COUNT)[3]).isBetween(evenShare * 70 / 100, evenShare * 85 / 100);
+        assertThat(placeNight(workers, speeds, shares)).isEqualTo(workers);
+    }
+
+    /** In a first build, faster workers steal shards. Returning their rows would load the slower workers twice. */
+    @Test
+    void workersKeepTheRowsThatTheyStoleIfTheyAreStillFaster() {
+        double[] speeds = IntStream.range(0, WORKER_COUNT)
+                .mapToDouble(worker -> 0.85 + 0.015 * worker)
+                .toArray();
+        int[] previous = new SubtreePlacement(rowCounts, speeds, LOAD_LIMIT).placeSubtrees(1);
+
+        assertThat(placeNight(previous, speeds, new WorkerShares())).isEqualTo(previous);
+    }
+
+    @Test
     void slightlySlowerWorkerKeepsItsRows() {
         int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(1);
         double[] weights = createWeights(WORKER_COUNT);
@@ -127,6 +154,17 @@ class SubtreePlacementTest {
     void moreWorkersThanSubtreesGetOneEach() {
         assertThat(new SubtreePlacement(new long[] {5, 5, 5}, createWeights(7), LOAD_LIMIT).placeSubtrees(1))
                 .doesNotHaveDuplicates();
+    }
+
+    /** Adds a sample of 20 s at {@code speeds} to {@code shares}, and places the subtrees by the resulting weights. */
+    private int[] placeNight(int[] previous, double[] speeds, WorkerShares shares) {
+        List<String> names =
+                IntStream.range(0, WORKER_COUNT).mapToObj(Integer::toString).toList();
+        shares.addSamples(names.stream()
+                .collect(toMap(name -> name, name -> new WorkerShares.Sample(speeds[Integer.parseInt(name)], 20))));
+        double[] heldRowCounts =
+                Arrays.stream(sumLoads(previous, WORKER_COUNT)).asDoubleStream().toArray();
+        return placeAfter(previous, shares.computeWeights(names, heldRowCounts, LOAD_LIMIT));
     }
 
     /** Each subtree has 80% of its rows on its previous worker, and 15% on the next one. */
