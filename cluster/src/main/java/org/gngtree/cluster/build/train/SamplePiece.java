@@ -25,14 +25,15 @@ record SamplePiece(RowBlock rows, int[] taskIndexes, long nextId) {
         int maxRowBytes = packer == null
                 ? rows.getSerializedSize()
                 : RowPacker.getMaxSize(rows.getRowCount(), rows.getDimension());
-        ByteBuffer buffer = Buffers.allocate(maxRowBytes + taskIndexes.length * Integer.BYTES + Long.BYTES);
+        byte[] bytes = new byte[maxRowBytes + taskIndexes.length * Integer.BYTES + Long.BYTES];
+        ByteBuffer buffer = Buffers.wrap(bytes);
         if (packer == null) {
             rows.writeTo(buffer);
         } else {
             packer.packRows(rows, buffer);
         }
         Arrays.stream(taskIndexes).forEach(buffer::putInt);
-        return Arrays.copyOf(buffer.array(), buffer.putLong(nextId).position());
+        return Arrays.copyOf(bytes, buffer.putLong(nextId).position());
     }
 
     static SamplePiece readFrom(ByteBuffer buffer, int dimension, @Nullable RowPacker packer) {
