@@ -67,7 +67,7 @@ public final class BuildServices {
         workspaces = new Workspaces(files);
         sourceChooser = new SourceChooser(files, () -> BuildSizing.computeMaxTaskBytes(node));
         shuffle = new Shuffle(node, store, workspaces, recorder);
-        levelTrainer = new LevelTrainer(files, workspaces, recorder);
+        levelTrainer = new LevelTrainer(files, workspaces, recorder, workerShares);
         checkpoints = new CheckpointStore(node.scheduler(), transfer, replicator);
         codebooks = new CodebookStore(files, transfer, replicator);
         shardBuilder = new ShardBuilder(

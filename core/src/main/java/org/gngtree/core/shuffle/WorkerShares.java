@@ -1,9 +1,11 @@
 package org.gngtree.core.shuffle;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -86,6 +88,17 @@ public final class WorkerShares {
                 })
                 .map(weight -> Math.min(weight, loadLimit / SubtreePlacement.MAX_LOAD_FACTOR))
                 .toArray();
+    }
+
+    /** Returns {@code workers} by descending throughput, with those that match {@code isSlow} last. An unmeasured worker counts as the median. */
+    public List<String> orderFastestFirst(List<String> workers, Predicate<String> isSlow) {
+        double[] weights = computeWeights(workers, new double[workers.size()], Double.POSITIVE_INFINITY);
+        Arrays.setAll(weights, index -> isSlow.test(workers.get(index)) ? 0 : weights[index]);
+        return IntStream.range(0, weights.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> -weights[index]))
+                .map(workers::get)
+                .toList();
     }
 
     /** Returns 0 if no value is positive. */

@@ -15,6 +15,24 @@ class WorkerSharesTest {
     private final WorkerShares shares = new WorkerShares();
 
     @Test
+    void workersAreOrderedByThroughputAndSlowOnesComeLast() {
+        WorkerShares measured = new WorkerShares();
+        List<String> names = List.of("half", "marked", "unmeasured", "median", "double");
+        assertThat(measured.orderFastestFirst(names, _ -> false)).isEqualTo(names);
+
+        measured.addSamples(Map.of(
+                "half",
+                new WorkerShares.Sample(5, 10),
+                "median",
+                new WorkerShares.Sample(10, 10),
+                "double",
+                new WorkerShares.Sample(20, 10)));
+
+        assertThat(measured.orderFastestFirst(names, "marked"::equals))
+                .containsExactly("double", "unmeasured", "median", "half", "marked");
+    }
+
+    @Test
     void weightApproachesALastingSpeed() {
         for (int night = 0; night < 3; night++) {
             addSamples(0.7, 30);

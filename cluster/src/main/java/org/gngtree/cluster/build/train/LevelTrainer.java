@@ -10,6 +10,7 @@ import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.core.shuffle.NodeStatistics;
+import org.gngtree.core.shuffle.WorkerShares;
 import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.NodeCounts;
 import org.gngtree.core.tree.TrainedNode;
@@ -24,10 +25,10 @@ public final class LevelTrainer {
     private final WaveRunner waves;
     private final ReduceTree<Integer, NodeStatistics> counter;
 
-    public LevelTrainer(SourceFiles files, Workspaces workspaces, BuildRecorder recorder) {
+    public LevelTrainer(SourceFiles files, Workspaces workspaces, BuildRecorder recorder, WorkerShares shares) {
         retainedSamples = new RetainedSamples(files.node().memory());
         SampleSource.registerHandler(files, retainedSamples, workspaces);
-        waves = new WaveRunner(files.node(), workspaces, recorder);
+        waves = new WaveRunner(files.node(), workspaces, recorder, shares);
         counter = new ReduceTree<>(files.node(), workspaces, recorder, new CountTask(files));
     }
 

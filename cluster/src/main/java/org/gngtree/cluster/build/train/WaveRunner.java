@@ -19,6 +19,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.shuffle.WorkerShares;
 import org.gngtree.core.tree.TrainedNode;
 import org.gngtree.core.tree.TrainingTask;
 import org.gngtree.core.tree.TrainingWave;
@@ -33,8 +34,10 @@ final class WaveRunner {
 
     private final NodeContext node;
     private final BuildRecorder recorder;
+    private final WorkerShares shares;
 
-    WaveRunner(NodeContext node, Workspaces workspaces, BuildRecorder recorder) {
+    WaveRunner(NodeContext node, Workspaces workspaces, BuildRecorder recorder, WorkerShares shares) {
+        this.shares = shares;
         this.node = node;
         this.recorder = recorder;
         workspaces.registerHandler(
@@ -66,6 +69,9 @@ final class WaveRunner {
         Map<Integer, byte[][]> replies = new TreeMap<>();
         TaskDispatcher<byte[][]> dispatcher = new TaskDispatcher<>(
                 node,
+                // The first workers get the tasks, for which all others wait.
+                () -> shares.orderFastestFirst(
+                        node.peers().listTargetWorkers(), node.catalogClient().getSpeeds()::isSlow),
                 /* allowsStealing= */ true,
                 (worker, index) -> node.peers()
                         .callNode(
