@@ -33,7 +33,7 @@ Measured on 66 workers with 5M rows each, per night. The programs ran in this or
 | The first fix | 6.5, 5.7 | 0.6, 0.5 | 0, 1 | 0, 0 |
 
 On the 300 workers the first fix had 7.3 and 8.5 cycles, with 0.9 and 1.0 s.
-With the kept blocks, but not yet the limit for idle builders, a night on the 30 workers had 2 full collections, although they held up to 18M rows. The whole fix was not measured for this entry.
+With the kept blocks, but not yet the limit for idle builders, nights on the 30 workers, which held up to 18M rows, had 2 and 71 full collections, and 163 with two workers dead. The whole fix was not measured for this entry.
 
 **Cost.** A worker's two blocks keep 330 MB of its heap, which no pool counts while they are free. A hedge during a night may wait for its index. With 10M rows, the commit loads about 12 indexes from the disk.
 Both versions then need the blocks' memory, so the next night allocates them again, and may still meet a full collection.
@@ -68,6 +68,6 @@ Huge pages are now the default where the heap is touched at the start; [without 
 **Wrong guess.** I expected the collector to be most of the JVM's 9 s. On the 66 workers it had 1.0 s, and the entry barriers 0.6. The optimizing compiler had 8.7, 2.5 and 1.0 s in the first three nights after a start, and the virtual
 threads and disk threads 2.5 s, which is the build's own work. Write barriers, page faults (0.13 s) and deoptimization were negligible.
 
-**Tests.** `ShardBlockPoolTest` checks that unequal shards share a block, and that it outlasts collections. `SmallHeapTest.indexesLeaveRoomUntilTheCommit` and
+**Tests.** `ShardBlockPoolTest` checks that unequal shards share a block, and that it outlasts collections. `ShardPriorityTest.indexesLeaveRoomUntilTheCommit` and
 `standbyIndexesYieldAtTheStartOfABuildAndReturnAfterIt` check the limits. Each failed with its mechanism disabled.
 No test counts full collections, which depend on timing.

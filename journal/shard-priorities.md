@@ -46,7 +46,7 @@ That p99 is the slowest of about 40 queries, so only the warm nights suggest a g
 
 On 30 workers with 10M rows each, a night with 0.5.0's serving limit of 3/7 had 23 loads on demand, and a p99 of 0.76 s after the switch against 0.70 s before the night.
 **Three later nights had 154 to 175, and one a p99 of 5.3 s.** Full disks and slow machines had left up to 37 shards on a worker, or 1.1 GB. Two such versions cannot be resident together, and one exceeded the limit, so
-its codes were paged. The limit is now 9/16 outside a build; that was not measured. A worker with more than about 20 shards of 30 MB still loads the remainder after the switch.
+its codes were paged. With two workers dead, such workers were saturated, and the p99 was 36 s. The limit is now 9/16 outside a build; that was not measured. A worker with more than about 20 shards of 30 MB still loads the remainder after the switch.
 
 The commit is longer because it now loads the whole version. With 10M rows and a disk of 500 MB/s, that is about a second for the 12 indexes that did not stay (calculated).
 
@@ -57,4 +57,4 @@ Loading the cells after the switch instead made cubes 7 to 14 times slower for 1
 
 The rows and standby indexes of a new version take the whole disk and half of the core for two seconds. They now start after `activate`, which waits for every worker. That gain was not measured alone.
 
-**Tests.** `SmallHeapTest.requestedIndexesDoNotDisplaceIdleServingOnes` and `noQueryLoadsAnIndexAfterTheSwitchBetweenTwoLargeVersions`, and `ShortCommitTest.standbyIndexesAreLoadedOnlyAfterTheActivation`. Each failed without its change.
+**Tests.** `ShardPriorityTest` and `ShortCommitTest.standbyIndexesAreLoadedOnlyAfterTheActivation`. Each failed without its change.

@@ -2,15 +2,12 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,32 +16,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.gngtree.api.Answer;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
-import org.gngtree.api.ClusterApi;
-import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.config.ClusterSettings;
-import org.gngtree.cluster.config.NodeDescriptor;
-import org.gngtree.cluster.node.ClusterNode;
-import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
-import org.gngtree.cluster.runtime.NodeRuntime;
-import org.gngtree.cluster.runtime.ReplicatedLog;
-import org.gngtree.cluster.runtime.WorkCounters;
-import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.gng.TrainingVariant;
 import org.gngtree.simulation.cluster.ClusterListener;
-import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedDisk;
@@ -55,24 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Workers whose indexes or training samples exceed their caches. Every answer is compared with a scan, and every tree with a local build. */
-class SmallHeapTest {
-    private static final long HEAP_BYTES = 1 << 20;
-    private static final int LEAF_SIZE = 32;
-
-    /** The rows whose resident indexes take about a tenth of the heap. */
-    private static final int TENTH_HEAP_ROW_COUNT = 4000;
-
-    private final List<MemoryBudget> budgets = new ArrayList<>();
-    private final List<WorkCounters> workCounters = new ArrayList<>();
-    private final List<String> openedNames = new ArrayList<>();
-    private final Map<String, Long> peakBytesByPool = new TreeMap<>();
-
-    /** Null for the heap of the workers. */
-    private @Nullable Long coordinatorHeapBytes;
-
-    /** Replaces the cluster's heap size in the workers that start afterwards. */
-    private @Nullable Long workerHeapBytes;
-
+class SmallHeapTest extends SmallHeapFixture {
     @Test
     void answersQueriesThatNeedMoreIndexesThanFit() {
         ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
@@ -145,7 +113,8 @@ class SmallHeapTest {
         scripted.runScenario(() -> {
             importAndBuild(scripted, 5 * TENTH_HEAP_ROW_COUNT / 2);
             scripted.client.sleep(Duration.ofSeconds(10));
-            MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
+            MemoryBudget budget =
+                    Collections.max(budgets, Comparator.comparingLong(SmallHeapFixture::getResidentBytes));
             long residentBytes = getResidentBytes(budget);
             try (var _ = budget.reserveBytes(MemoryPool.IMPORTS, HEAP_BYTES * 5 / 8 - residentBytes * 97 / 100)) {
                 assertThat(getResidentBytes(budget)).isBetween(residentBytes * 94 / 100, residentBytes * 97 / 100);
@@ -163,7 +132,8 @@ class SmallHeapTest {
         scripted.runScenario(() -> {
             importAndBuild(scripted, 24 * TENTH_HEAP_ROW_COUNT);
             scripted.client.sleep(Duration.ofSeconds(10));
-            MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
+            MemoryBudget budget =
+                    Collections.max(budgets, Comparator.comparingLong(SmallHeapFixture::getResidentBytes));
             long servingBytes = getResidentBytes(budget);
 
             // A submission that is retried can return after the commit.
@@ -194,7 +164,7 @@ class SmallHeapTest {
             importAndBuild(scripted, 12 * TENTH_HEAP_ROW_COUNT);
             // This keeps the next version out of the cache until the commit.
             MemoryBudget.Reservation reservation = Collections.max(
-                            budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes))
+                            budgets, Comparator.comparingLong(SmallHeapFixture::getResidentBytes))
                     .reserveBytes(MemoryPool.LARGE_REQUESTS, 3 * HEAP_BYTES);
             Machine worker = scripted.cluster.getNode("worker-0").getMachine();
             scripted.cluster.addListener(new ClusterListener() {
@@ -232,108 +202,6 @@ class SmallHeapTest {
                     .filteredOn(BlobKind.INDEX::matchesName)
                     .isNotEmpty()
                     .allMatch(name -> Collections.frequency(openedNames, name) <= 2);
-        });
-    }
-
-    /** Each version takes 27% of the heap, as with 10M rows of 64 dimensions per worker and 4 GiB. */
-    @Test
-    void noQueryLoadsAnIndexAfterTheSwitchBetweenTwoLargeVersions() {
-        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
-        scripted.runScenario(() -> {
-            importAndBuild(scripted, 21 * TENTH_HEAP_ROW_COUNT);
-            long buildId = submitBuild(scripted, 2);
-            while (!scripted.builds.getStatus(buildId).state().isFinal()) {
-                requireAnswer(scripted, QueryRequest.createKnn(new float[2], 1));
-            }
-            requireSmallAnswers(scripted, 2);
-            assertThat(peakBytesByPool.get("shard_cache")).isGreaterThan(8 * HEAP_BYTES * 2 / 5);
-            assertThat(workCounters).allMatch(counters -> counters.getCount(WorkCounters.Event.INDEX_LOAD) == 0);
-        });
-    }
-
-    /** K752: the row blocks of a builder without a task have no reservation. A delayed commit leaves the worker in that state. */
-    @Test
-    void indexesLeaveRoomUntilTheCommit() {
-        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
-        scripted.runScenario(() -> {
-            importAndBuild(scripted, 21 * TENTH_HEAP_ROW_COUNT);
-            MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
-            scripted.cluster.getNetwork().delayCalls(_ -> true, "version.load", Duration.ofSeconds(5));
-            CompletableFuture<Void> rebuild =
-                    scripted.client.startTask(() -> awaitCommit(scripted, submitBuild(scripted, 2)));
-            while (scripted.cluster
-                    .getCommittedCatalog()
-                    .findProgressingBuild()
-                    .filter(build -> build.progress().phase().equals("commit"))
-                    .isEmpty()) {
-                scripted.client.sleep(Duration.ofMillis(10));
-            }
-            scripted.client.sleep(Duration.ofSeconds(3));
-
-            assertThat(getResidentBytes(budget)).isBetween(8 * HEAP_BYTES / 3, 8 * HEAP_BYTES * 2 / 5);
-            rebuild.join();
-        });
-    }
-
-    /** K752: a worker's own indexes take a tenth of the heap, and its standby indexes fill their limit. */
-    @Test
-    void standbyIndexesYieldAtTheStartOfABuildAndReturnAfterIt() {
-        ScriptedCluster scripted = createCluster(3, 8 * HEAP_BYTES);
-        scripted.runScenario(() -> {
-            importAndBuild(scripted, 24 * TENTH_HEAP_ROW_COUNT);
-            scripted.client.sleep(Duration.ofSeconds(10));
-            MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
-            assertThat(getResidentBytes(budget)).isGreaterThan(8 * HEAP_BYTES / 6);
-            Runnable endDelay =
-                    scripted.cluster.getNetwork().delayCalls(_ -> true, "build.shard", Duration.ofSeconds(20));
-
-            long buildId = submitBuild(scripted, 2);
-            scripted.client.sleep(Duration.ofSeconds(3));
-
-            assertThat(getResidentBytes(budget)).isLessThan(8 * HEAP_BYTES / 6);
-            endDelay.run();
-            awaitCommit(scripted, buildId);
-            scripted.client.sleep(Duration.ofSeconds(10));
-            assertThat(getResidentBytes(budget)).isGreaterThan(8 * HEAP_BYTES / 6);
-        });
-    }
-
-    /** A worker with 10M rows per 4 GiB needs half of its heap once it also answers for a dead one. */
-    @Test
-    void servingIndexesCanTakeHalfOfTheHeapWithoutABuild() {
-        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
-        scripted.runScenario(() -> {
-            importAndBuild(scripted, 39 * TENTH_HEAP_ROW_COUNT);
-            requireSmallAnswers(scripted, 1);
-            scripted.client.sleep(Duration.ofSeconds(10));
-            openedNames.clear();
-
-            requireSmallAnswers(scripted, 1);
-
-            assertThat(budgets).anyMatch(budget -> getResidentBytes(budget) > 8 * HEAP_BYTES * 45 / 100);
-            assertThat(openedNames).noneMatch(BlobKind.INDEX::matchesName);
-        });
-    }
-
-    /** The indexes of an older version have the priority of a requested standby index. */
-    @Test
-    void requestedIndexesDoNotDisplaceIdleServingOnes() {
-        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
-        scripted.runScenario(() -> {
-            importAndBuild(scripted, 28 * TENTH_HEAP_ROW_COUNT);
-            long buildId = submitBuild(scripted, 2);
-            awaitCommit(scripted, buildId);
-            requireSmallAnswers(scripted, 2);
-            scripted.client.sleep(Duration.ofMinutes(2));
-            openedNames.clear();
-
-            requireSmallAnswers(scripted, 1);
-            requireSmallAnswers(scripted, 2);
-
-            assertThat(openedNames)
-                    .filteredOn(BlobKind.INDEX::matchesName)
-                    .isNotEmpty()
-                    .noneMatch(name -> BlobNames.getOwnerId(name) == buildId);
         });
     }
 
@@ -541,131 +409,5 @@ class SmallHeapTest {
         for (int seed = 1; seed <= versionCount; seed++) {
             awaitCommit(scripted, submitBuild(scripted, seed));
         }
-    }
-
-    private static long getResidentBytes(MemoryBudget budget) {
-        return getReservedBytes(budget, "shard_cache");
-    }
-
-    private static long getReservedBytes(MemoryBudget budget, String poolName) {
-        return budget.listUsage().stream()
-                .filter(usage -> usage.poolName().equals(poolName))
-                .mapToLong(MemoryBudget.Usage::reservedBytes)
-                .sum();
-    }
-
-    private static void importAndBuild(ScriptedCluster scripted, int rowCount) {
-        scripted.importer.uploadDistinctRows(rowCount);
-        awaitCommit(scripted, submitBuild(scripted, 1));
-    }
-
-    private static long submitBuild(ScriptedCluster scripted, long seed) {
-        return scripted.builds.submitBuild(scripted.dataset, new BuildRequest(seed, null, LEAF_SIZE));
-    }
-
-    private static void awaitCommit(ScriptedCluster scripted, long buildId) {
-        assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
-    }
-
-    /** Sends a kNN query and a box to {@code version}, and a batch to the latest one. Each reaches many shards. */
-    private static void requireAnswers(ScriptedCluster scripted, long version) {
-        requireAnswer(scripted, QueryRequest.createKnn(new float[2], 10_000).withVersion(version));
-        requireAnswer(
-                scripted, scripted.queries.createFullQuery().withPage(0L, 100).withVersion(version));
-        List<QueryRequest> batch = LongStream.range(0, 64)
-                .mapToObj(id -> QueryRequest.createKnn(scripted.dataset.getRow(id), 5))
-                .toList();
-        List<Answer> answers = scripted.client.callNode(
-                scripted.cluster.getNode("worker-0"),
-                api -> api.runQueryBatch(scripted.dataset.getName(), QueryBatchRequest.create(batch)));
-        for (int index = 0; index < batch.size(); index++) {
-            scripted.dataset.recordAnswer("batch", batch.get(index), answers.get(index), 0);
-        }
-    }
-
-    /** Sends queries that together reach most shards of {@code version}, and whose own memory displaces no index. */
-    private static void requireSmallAnswers(ScriptedCluster scripted, long version) {
-        for (long id = 0; id < 100; id++) {
-            requireAnswer(
-                    scripted,
-                    QueryRequest.createKnn(scripted.dataset.getRow(id), 1).withVersion(version));
-        }
-    }
-
-    private static void requireAnswer(ScriptedCluster scripted, QueryRequest request) {
-        assertThat(scripted.queries.sendQuery(scripted.cluster.getNode("worker-0"), request, false, 0))
-                .isEmpty();
-    }
-
-    private static ClusterSettings createSettings(int workerCount, long heapBytes) {
-        return createSettings(workerCount, heapBytes, 64 << 10);
-    }
-
-    private static ClusterSettings createSettings(int workerCount, long heapBytes, int maxChunkBytes) {
-        return new ClusterSettings(
-                List.of("coordinator-0"),
-                workerCount,
-                heapBytes,
-                maxChunkBytes,
-                heapBytes / 32,
-                2 << 10,
-                8,
-                Duration.ofMinutes(5),
-                Duration.ofHours(6));
-    }
-
-    private static ClusterShape createShape(ClusterSettings settings) {
-        return new ClusterShape(
-                1,
-                settings.initialWorkerCount(),
-                1,
-                1_000_000,
-                new Machine.Hardware(1, 1_000_000, 1_000_000),
-                settings);
-    }
-
-    private ScriptedCluster createCluster(int workerCount, long heapBytes) {
-        return createCluster(createSettings(workerCount, heapBytes));
-    }
-
-    private ScriptedCluster createCluster(ClusterSettings settings) {
-        ScriptedCluster scripted = new ScriptedCluster(this::startNode, createShape(settings));
-        scripted.cluster.addListener(new ClusterListener() {
-            @Override
-            public void observeMessage(
-                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                budgets.forEach(budget -> budget.listUsage()
-                        .forEach(usage -> peakBytesByPool.merge(usage.poolName(), usage.reservedBytes(), Math::max)));
-            }
-        });
-        return scripted;
-    }
-
-    private ClusterApi startNode(
-            NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
-        Long heapBytes = log == null ? workerHeapBytes : coordinatorHeapBytes;
-        ClusterNode node = new ClusterNode(
-                descriptor,
-                heapBytes == null ? settings : createSettings(settings.initialWorkerCount(), heapBytes),
-                new NodeRuntime(runtime.scheduler(), runtime.transport(), recordOpenedFiles(runtime.disk())),
-                log);
-        budgets.add(node.getMemoryBudget());
-        workCounters.add(node.getWorkCounters());
-        node.start();
-        return node.getApi();
-    }
-
-    private Disk recordOpenedFiles(Disk disk) {
-        return (Disk) Proxy.newProxyInstance(
-                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
-                    if (method.getReturnType() == ByteSource.class) {
-                        openedNames.add((String) arguments[0]);
-                    }
-                    try {
-                        return method.invoke(disk, arguments);
-                    } catch (InvocationTargetException error) {
-                        throw error.getCause();
-                    }
-                });
     }
 }
