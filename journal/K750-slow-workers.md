@@ -15,3 +15,5 @@ With four of 66 workers at a third of their core, a night took 69 s instead of 4
 
 **Test.** `RebuildWorkTest.workersWithAThirdOfTheSpeedGetAtMostHalfTheirPassTasks`. The slow workers run 7 to 12 tasks instead of about 110. It counted the calls for batches, which row files no longer have,
 and now counts the same batches in the build's profile. Its rows have 128 dimensions, because a holder needs four slices for a measurement.
+
+**What remains.** A slow holder with fewer than two slices per task slot is not measured. The test's original rows show that in `slowWorkersWithFewSlicesGetAtMostHalfTheirPassTasks`, which is expected to fail.

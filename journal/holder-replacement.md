@@ -6,7 +6,7 @@ against a fixed estimate of the scan, which also served as the timer between sca
 
 ## The rule
 
-A live holder is replaced if it delays the build by more than *chance* plus a scan. Chance is four times the median holder's pass, or the wait for the median holder, and at least 8 s.
+A live holder is replaced if it delays the build by more than *chance* plus a scan. Chance is four times the median holder's pass, and at least 8 s. A wait must also exceed four times the one for a quarter of the holders.
 A scan takes as long as the last one, and at least the estimate. Down holders and unreadable files are replaced at once, as before.
 
 | Situation | The delay | Judged |
@@ -18,9 +18,9 @@ A scan takes as long as the last one, and at least the estimate. Down holders an
 In the pass this comes to 2.5 times the median holder's duration if that is 6 s, and 3.7 times if it is 3 s. A scan that is due also replaces every holder whose delay exceeds 8 s.
 One scan runs at a time. It ends with the dispatch of its batches in the pass, and afterwards with the replies of half of the workers.
 
-**Thresholds.** Removed: `HOLDERS_PER_OUTLIER`, `OUTLIER_FACTOR`, `OUTLIER_MARGIN`, `MIN_RECENT_DURATION`, `MAX_LATE_DELAY`, `LATE_END_RATIO`, `MIN_FINISHED_TASK_COUNT`, `RELIEVED_FRACTION`,
+**Thresholds.** Removed: `OUTLIER_FACTOR`, `OUTLIER_MARGIN`, `MIN_RECENT_DURATION`, `MAX_LATE_DELAY`, `LATE_END_RATIO`, `MIN_FINISHED_TASK_COUNT`, `RELIEVED_FRACTION`,
 `MAX_BACKLOG_MEDIAN_END`, `BACKLOG_ERROR_FACTOR`, `MIN_BACKLOG`, `WORKERS_PER_BACKLOGGED_HOLDER`, a second `EXPORT_COST`, the factor 1.5 on the scan, and the two timers after one.
-Added: `TOLERANCE_FACTOR` and `SHARDS_DURATION_RATIO`. `MIN_DELAY`, the 4 s of observation, the 30 s for failing calls and the expiry of reports remain.
+Added: `TOLERANCE_FACTOR` and `SHARDS_DURATION_RATIO`. `MIN_DELAY`, the quarter, the 4 s of observation, the 30 s for failing calls and the expiry of reports remain.
 
 ## Measurements
 
@@ -50,6 +50,7 @@ which emptied three lesser laggards too. **Today's rule would probably do the sa
 ## Wrong guesses
 
 - **A holder that is slow in the pass stays so.** Among 300 workers, half of the last eight in `shards` had been as fast as the median in the pass.
+- **The median wait as the usual one.** A delay of 26 to 50 of 100 holders then replaced them all, as a review of the changed unit test found.
 - **The median slice alone.** It gave 2.6 times the median for holders whose progress gave 2.0 to 2.2. The lower estimate now counts.
 - **Judging only holders with four finished slices.** The slowest had too few, missed the scan for another, and was then excused by that scan (1 of 8 seeds). It now joins a scan, but starts none.
 - **One call of a scan per sort slot.** A leader with one core sends about 1,200 calls a second (from its samples), and 400 workers would need 5,600. Larger batches take 49 to 55 calls instead of 92 to 101 in `RebuildWorkTest`.

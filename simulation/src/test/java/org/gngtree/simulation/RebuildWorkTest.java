@@ -16,6 +16,7 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the work of rebuilds whose tasks take as long as those of millions of rows. */
 class RebuildWorkTest {
@@ -23,8 +24,18 @@ class RebuildWorkTest {
 
     @Test
     void workersWithAThirdOfTheSpeedGetAtMostHalfTheirPassTasks() {
-        Map<String, Integer> usualCounts = countPassTasks(1);
-        Map<String, Integer> slowCounts = countPassTasks(3);
+        requireFewerPassTasks(/* dimension= */ 128);
+    }
+
+    @Test
+    @ExpectedToFail("K750: the pass measures no holder with fewer than four slices, so a slow one keeps its share")
+    void slowWorkersWithFewSlicesGetAtMostHalfTheirPassTasks() {
+        requireFewerPassTasks(/* dimension= */ 2);
+    }
+
+    private static void requireFewerPassTasks(int dimension) {
+        Map<String, Integer> usualCounts = countPassTasks(dimension, 1);
+        Map<String, Integer> slowCounts = countPassTasks(dimension, 3);
 
         assertThat(SLOW_WORKERS)
                 .allSatisfy(worker -> assertThat(2 * slowCounts.getOrDefault(worker, 0))
@@ -75,8 +86,8 @@ class RebuildWorkTest {
     }
 
     /** Returns the pass tasks of one rebuild by worker, if the work of {@link #SLOW_WORKERS} takes {@code slowdown} times as long. */
-    private static Map<String, Integer> countPassTasks(int slowdown) {
-        RowFileScenario scenario = new RowFileScenario(128, 8);
+    private static Map<String, Integer> countPassTasks(int dimension, int slowdown) {
+        RowFileScenario scenario = new RowFileScenario(dimension, 8);
         SimulatedCluster cluster = scenario.scripted.cluster;
         Map<String, Integer> taskCounts = new TreeMap<>();
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {

@@ -27,8 +27,11 @@ final class ReplacementPolicy {
     /** The duration of the phase {@code shards}, as a multiple of that of the pass. */
     private static final double SHARDS_DURATION_RATIO = 5;
 
-    /** A healthy holder can cause a delay of this multiple of the median holder's pass, or of the wait for that holder. */
+    /** A healthy holder can cause a delay of this multiple of the median holder's pass, or of the usual wait. */
     private static final int TOLERANCE_FACTOR = 4;
+
+    /** The usual wait is the one that a quarter of the holders have exceeded. A delay that they share has a cause that a scan would worsen. */
+    private static final int HOLDERS_PER_OUTLIER = 4;
 
     /** A partition makes the calls to most holders fail, so the usual wait excuses a failing one for at most this long. */
     private static final Duration MAX_USUAL_FAILURE = Duration.ofSeconds(30);
@@ -82,10 +85,8 @@ final class ReplacementPolicy {
             passNanos = elapsed.toNanos();
             return false;
         }
-        passNanos = (long) computeMedian(
-                finished.stream().mapToDouble(HolderProgress::elapsedNanos), holderCount, Double.MAX_VALUE);
-        double usualReadNanos =
-                computeMedian(finished.stream().mapToDouble(HolderProgress::readNanos), holderCount, Double.MAX_VALUE);
+        passNanos = (long) computeMedian(finished.stream().mapToDouble(HolderProgress::elapsedNanos), holderCount);
+        double usualReadNanos = computeMedian(finished.stream().mapToDouble(HolderProgress::readNanos), holderCount);
         // An earlier scan has slowed the unfinished holders.
         double usualNanos = (double) passNanos + (hasScannedInPass ? scanNanos : 0);
         Set<String> laggards = new TreeSet<>();
@@ -155,8 +156,11 @@ final class ReplacementPolicy {
         waitsByHolderAndSender.values().removeIf(Map::isEmpty);
         waitsByHolderAndSender.keySet().retainAll(holders);
         longestWaitsByHolder.keySet().retainAll(holders);
-        double usualNanos =
-                computeMedian(longestWaitsByHolder.values().stream().mapToDouble(Long::doubleValue), holders.size(), 0);
+        long usualNanos = longestWaitsByHolder.values().stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(Math.ceilDiv(holders.size(), HOLDERS_PER_OUTLIER))
+                .findFirst()
+                .orElse(0L);
         Set<String> selected = new TreeSet<>();
         waitsByHolderAndSender.forEach((holder, waits) -> {
             if (isLate(waits.values(), isSlow.test(holder), usualNanos)) {
@@ -166,7 +170,7 @@ final class ReplacementPolicy {
         return selected;
     }
 
-    private boolean isLate(Collection<ReportedWait> waits, boolean isSlow, double usualNanos) {
+    private boolean isLate(Collection<ReportedWait> waits, boolean isSlow, long usualNanos) {
         List<Long> delays = waits.stream()
                 .map(ReportedWait::delayNanos)
                 .sorted(Comparator.reverseOrder())
@@ -175,11 +179,12 @@ final class ReplacementPolicy {
         // connection timeout.
         long confirmedNanos =
                 isSlow ? delays.getFirst() : Math.max(delays.getFirst() / 2, delays.size() > 1 ? delays.get(1) : 0);
-        double toleranceNanos = computeToleranceNanos(usualNanos, isSlow ? Duration.ZERO : MIN_DELAY);
-        if (waits.stream().anyMatch(ReportedWait::hasFailed)) {
-            toleranceNanos = Math.min(toleranceNanos, (double) MAX_USUAL_FAILURE.toNanos());
-        }
-        return confirmedNanos - toleranceNanos > computeCostNanos();
+        double limitNanos = Math.max(
+                computeCostNanos() + computeToleranceNanos(0, isSlow ? Duration.ZERO : MIN_DELAY),
+                (double) TOLERANCE_FACTOR * usualNanos);
+        return confirmedNanos > limitNanos
+                || (waits.stream().anyMatch(ReportedWait::hasFailed)
+                        && confirmedNanos > computeCostNanos() + MAX_USUAL_FAILURE.toNanos());
     }
 
     /** Returns the delay that chance can cause. */
@@ -201,12 +206,9 @@ final class ReplacementPolicy {
         return Math.max(estimatedScanNanos, scanNanos);
     }
 
-    /** Returns the lower median of {@code count} values: {@code values}, and {@code missingValue} for the rest. */
-    private static double computeMedian(DoubleStream values, int count, double missingValue) {
-        return DoubleStream.concat(values, DoubleStream.generate(() -> missingValue))
-                .limit(Math.max(1, count))
-                .sorted()
-                .toArray()[Math.max(0, count - 1) / 2];
+    /** Returns the lower median of {@code count} values, of which {@code values} are the smallest ones, and at least half. */
+    private static double computeMedian(DoubleStream values, int count) {
+        return values.sorted().toArray()[(count - 1) / 2];
     }
 
     private record ReportedWait(long delayNanos, boolean hasFailed, long nanoTime) {

@@ -44,21 +44,15 @@ class ReplacementPolicyTest {
 
     @Test
     void delayOfManyHoldersReplacesNoneAndLengthensTheWaitForTheLast() {
-        assertThat(reportWaits(35, 51, 2, false)).isEmpty();
+        assertThat(reportWaits(40, 50, 2, false)).isEmpty();
         assertThat(reportWaits(159, 1, 2, false)).isEmpty();
         assertThat(reportWaits(161, 1, 2, false)).containsExactly("worker-0");
     }
 
     @Test
     void unreachableZoneIsReplacedAtOnce() {
-        assertThat(reportWaits(27, 33, 2, true)).isEmpty();
-        assertThat(reportWaits(29, 33, 2, true)).hasSize(33);
-    }
-
-    @Test
-    void failingCallsToAllHoldersAreExcusedForHalfAMinute() {
-        assertThat(reportWaits(49, 100, 2, true)).isEmpty();
-        assertThat(reportWaits(51, 100, 2, true)).hasSize(100);
+        assertThat(reportWaits(49, 33, 2, true)).isEmpty();
+        assertThat(reportWaits(51, 33, 2, true)).hasSize(33);
     }
 
     @Test
