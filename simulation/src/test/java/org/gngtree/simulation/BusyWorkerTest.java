@@ -33,7 +33,7 @@ class BusyWorkerTest {
             // One simulated delay in 100 is ten times as long, and a search that is blocked for 4 s is hedged in any
             // case.
             List<Integer> callCounts = new ArrayList<>();
-            while (callCounts.size() < 5) {
+            for (int attempt = 0; attempt < 50 && callCounts.size() < 5; attempt++) {
                 long startNanoTime = scripted.cluster.getClientProcess().getNanoTime();
                 int callCount = countSearchCalls(1);
                 if (scripted.cluster.getClientProcess().getNanoTime() - startNanoTime
@@ -42,6 +42,7 @@ class BusyWorkerTest {
                 }
             }
 
+            assertThat(callCounts).as("queries answered within 4 s").hasSize(5);
             assertThat(callCounts.stream().allMatch(count -> count == usualCount))
                     .isEqualTo(isBusy);
         });

@@ -54,9 +54,22 @@ class ExtraSearchWorkTest {
         });
     }
 
-    /** No worker confirms the progress of its searches. Each query may replace two of them for free, and others from the node's budget; each has several substitutes. */
+    /** No worker confirms the progress of its searches. Each step may replace two of them for free, and others from the saved budget. */
     @Test
     void stallOfAllWorkersAddsFewCalls() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            countCalls(QueryPlan.FanOut.DIRECT, 50, QUERY_INTERVAL);
+            int usualCallCount = countCalls(QueryPlan.FanOut.DIRECT, 20, QUERY_INTERVAL);
+            setSearchSlowdown(10_000);
+
+            assertThat(countCalls(QueryPlan.FanOut.DIRECT, 20, QUERY_INTERVAL)).isLessThan(2 * usualCallCount);
+            setSearchSlowdown(1);
+        });
+    }
+
+    /** No worker confirms the progress of its searches. Each query may replace two of them for free, and others from the node's budget; each has several substitutes. */
+    @Test
+    void stallOfAllWorkersAddsFewCallsToConcurrentRadiusQueries() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             countCalls(QueryPlan.FanOut.DIRECT, 50, QUERY_INTERVAL);
             int usualCallCount = countCallsOfFullQueries();
