@@ -27,10 +27,22 @@ The messages are unchanged, so this works at feature level 1. It removes two thr
 All are measured, not alternately, and beside other changes. On 66 workers the levels are small, and the gain is about 0.2 s. [The full-size run](night-at-full-size.md) has both programs on the same machines.
 With one of 20 workers stalled, the leader starts the pass 2.0 s earlier (`ValueBroadcastTest`, simulated).
 
+## The trainers
+
+On 300 workers the root's trainer waited 0.25 s for its wave, pulled 70 MB in 1.2 to 1.6 s, and trained for 0.4 to 0.6 s. None of these changes has been timed by itself on a cluster.
+
+| Change | Gain | Test |
+|---|---|---|
+| From feature level 2, a sample's rows are packed | Over a seventh of its bytes (measured); about 0.3 s in both waves (extrapolated) | `SamplePieceTest` |
+| In a large cluster, a worker opens the shuffle's connections after it has served the root's sample, or after 2 s, and leaves out that trainer | One call less per worker on the trainer's core; about 0.25 s (extrapolated) | `SamplePullTest` |
+| The trainers are the fastest workers of earlier builds, and those marked as slow come last | Among 30 workers, the first by name was slow, and `scan` and `train` took 7 to 9 s instead of 3 (measured before the change) | `WorkerSharesTest`, for the order only |
+
+The pull from a slow source is hedged no sooner than before.
+
 ## Wrong guesses, and options not built
 
 - **The second wave was expected to end with a few large tasks or slow trainers.** On 300 workers its tasks took 1.1 to 1.9 s in a night, of which the pull took more than half. Choosing the fastest workers, or repeating
-  each task on idle ones, would gain about 0.2 s there. Duplicates would also double the calls to the sources, which are what the trainers wait for. Neither was built.
+  each task on idle ones, would gain about 0.2 s there. Duplicates would also double the calls to the sources, which are what the trainers wait for. That guess was wrong for the root, which one slow machine trained every night, so the fastest workers are now chosen. Tasks are not repeated.
 - **Training each gas on a group of workers** would divide the pull and the arithmetic: about 2.3 s less for both waves, calculated. It needs ten synchronous rounds per gas, each of which waits for the slowest member,
   a distributed selection of the lowest ranks, and a second trainer for feature level 1. Not built.
 - **Routing by the root during the second wave** would use the idle workers, but read the row files twice. Reading costs about as much as one level of routing, so it gains nothing (calculated).
