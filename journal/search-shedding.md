@@ -9,6 +9,7 @@ A caller reports a worker whose kNN search needs a progress check, after at leas
 
 | Rule | Reason |
 |---|---|
+| A caller reports checks and refusals only while its median call is within a quarter of the 300 ms | Otherwise the substitutes have no spare capacity, and the worker with the most work is late first ([K935](K935-shedding-without-spare-capacity.md)) |
 | A worker is late in a period if it has three times the mean worker's reports | In a general overload, moving searches only adds work |
 | Once its late periods exceed the others by four, each further one sheds a quarter of its shards | The reports of one pause span up to three periods |
 | The first quarter returns after 30 s without that, and the others six periods apart. The quarters are fixed by the index's name | The substitutes know their shards from the heartbeat reply, and keep those indexes as serving ones |
@@ -44,7 +45,9 @@ The latency had risen before the first of those seven, but whether shedding help
 in an earlier run with even shards. Five workers shed up to three quarters each, onto substitutes that were saturated too. The limit then counted quarters, and not the down workers. It now counts workers, the down ones included, which allows no
 further shedding in that state. How much of the 36 s was due to shedding is not known, and **the new limit was not measured.** The leader still does not know whether a substitute has memory for the index.
 
-**Limit.** A worker that gets less than about one search a second is reported too seldom to shed, unless it counts as slow.
+The figures above precede the rule about the median call.
+
+**Limits.** A worker that gets less than about one search a second is reported too seldom to shed, unless it counts as slow. Where the median call takes over 75 ms, a worker with a slow processor keeps its searches, as in 0.5.0.
 
 ## Options not built
 

@@ -54,6 +54,28 @@ class ExtraSearchWorkTest {
         });
     }
 
+    /** The calls of the other workers take over a quarter of the hedging delay. */
+    @Test
+    void lateWorkerKeepsItsSearchesWhileTheOthersHaveNoSpareCapacity() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode worker =
+                    scripted.listHolders(scenario.getIndexBlob(0)).getFirst();
+            AtomicInteger lateCallCount = scenario.countSearches(worker);
+            countCalls(QueryPlan.FanOut.DIRECT, 150, QUERY_INTERVAL);
+            int usualCallCount = lateCallCount.get();
+            setSearchSlowdown(1000);
+            worker.getMachine().setProcessorBusy(true);
+            worker.getMachine().setSearchSlowdown(3000);
+            countCalls(QueryPlan.FanOut.DIRECT, 150, QUERY_INTERVAL);
+            lateCallCount.set(0);
+
+            countCalls(QueryPlan.FanOut.DIRECT, 150, QUERY_INTERVAL);
+
+            assertThat(lateCallCount).hasValueGreaterThan(usualCallCount * 3 / 4);
+            setSearchSlowdown(1);
+        });
+    }
+
     /** No worker confirms the progress of its searches. Each step may replace two of them for free, and others from the saved budget. */
     @Test
     void stallOfAllWorkersAddsFewCalls() {

@@ -44,9 +44,16 @@ public final class SearchCalls {
         return latencies;
     }
 
-    /** Passes the node of each call that needs a progress check or is refused to {@code listener}. Returns this object. */
+    /**
+     * Passes the node of each call that needs a progress check or is refused to {@code listener}, while the workers have spare capacity. Without
+     * that, the node with the most work is late first, and its searches would overload its substitutes. Returns this object.
+     */
     public SearchCalls reportLateNodesTo(Consumer<String> listener) {
-        lateNodeListener = listener;
+        lateNodeListener = name -> {
+            if (latencies.hasSpareCapacity()) {
+                listener.accept(name);
+            }
+        };
         return this;
     }
 

@@ -106,6 +106,11 @@ public final class WorkerLatencies {
                 Duration.ofNanos((long) (maxDelayNanos * factor)));
     }
 
+    /** Returns whether the median call is so short that it extends no hedging delay, which is the sign that the workers have spare capacity. */
+    public boolean hasSpareCapacity() {
+        return createHedgePolicy(1).equals(basePolicy);
+    }
+
     /** Returns whether {@code worker} has answered none of its watched calls for twice the minimum hedging delay. */
     public boolean isStalled(String worker) {
         Progress progress = progressByWorker.get(worker);
