@@ -3,6 +3,7 @@ package org.gngtree.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends files through the API, so that only the commit can recognize a copy. Their rows have one dimension. */
 class FileComparisonIT extends ImportFixture {
@@ -90,6 +92,26 @@ class FileComparisonIT extends ImportFixture {
 
         assertThatThrownBy(() -> sendRows("second.fbin", constructed, Integer.MAX_VALUE, null))
                 .hasMessageContaining("has the vector digest of first.fbin, but other vectors");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K610: the command skips a file whose fingerprint an earlier import has stated for other rows",
+            withExceptions = AssertionError.class)
+    void commandSkipsNoFileForAStatedFingerprint() throws IOException {
+        writeFile("real.csv", "20.5\n21.5\n22.5\n");
+        importNewFiles().assertSuccess();
+        String fingerprint = client.listFileIdentities(dataset).getFirst().fingerprint();
+        client.deleteDataset(dataset, null);
+        long importId = client.beginImport(
+                        dataset,
+                        new ImportRequest(1, 0, false, Map.of("other.csv", String.valueOf(fingerprint)), false),
+                        null)
+                .id();
+        client.uploadChunk(importId, 0, "other.csv", new byte[Float.BYTES]);
+        client.commitImport(importId, 1);
+
+        assertRowCount(importNewFiles(), 1 + 3);
     }
 
     /** Rows without a {@code fileName} get no digest. */

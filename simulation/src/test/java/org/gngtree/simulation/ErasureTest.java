@@ -12,16 +12,25 @@ import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErasureStatus;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ClientRequest;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows deleted rows until no disk has them, and checks that the remaining rows keep their ids, answers and digests. */
 class ErasureTest {
     private static final Duration COLLECTION_TIME = Duration.ofMinutes(3);
 
-    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private FeatureLevels installedLevels = FeatureLevels.SUPPORTED;
+    private final DeletionScenario scenario =
+            new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
+                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, installedLevels);
+                node.start();
+                return node.getApi();
+            }));
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 
@@ -122,6 +131,13 @@ class ErasureTest {
             assertThat(cluster.getCommittedCatalog().idempotentResults().toString())
                     .doesNotContain("secret key");
         });
+    }
+
+    @Test
+    @ExpectedToFail("K870: at feature level 1, the catalog keeps an unkeyed digest of the deletion's filter")
+    void catalogKeepsNoGuessableDigestOfAnErasedPersonAtFeatureLevel1() {
+        installedLevels = new FeatureLevels(1, 1);
+        catalogKeepsNoGuessableDigestOfAnErasedPerson();
     }
 
     /** The compaction moves the chunk's first id, on which the checksum of the later deletion depends. */

@@ -138,6 +138,13 @@ class FileStateTest {
     }
 
     @Test
+    @ExpectedToFail("K602: at feature level 1, a deletion misses a removed file that no version has")
+    void deletionReachesARemovedFileWithoutAVersionAtFeatureLevel1() {
+        installedLevels = new FeatureLevels(1, 1);
+        deletionReachesARemovedFileWithoutAVersion();
+    }
+
+    @Test
     void deletionReachesAnOpenImport() {
         scenario.scripted.runUnchecked(() -> {
             importFiles(0, 3);

@@ -124,6 +124,43 @@ class BackgroundReservationTest {
         assertThat(runnableCountAtStart.join()).isZero();
     }
 
+    /** The times are simulated. A build that other processes starve earns the queries only their minimum share. */
+    @ParameterizedTest
+    @CsvSource({"true, 80", "false, 500"})
+    void hourOfSearchingLeavesNoLastingDebt(boolean buildRuns, int maxWaitMillis) {
+        searchForAnHour();
+        assertThat(reservation.canStartSlice(SearchClass.CHEAP)).isFalse();
+
+        for (int millis = 0; millis < maxWaitMillis && !reservation.canStartSlice(SearchClass.CHEAP); millis++) {
+            if (buildRuns) {
+                runBuild();
+            } else {
+                nanoTime.addAndGet(MILLISECOND);
+            }
+        }
+
+        assertThat(reservation.canStartSlice(SearchClass.CHEAP)).isTrue();
+    }
+
+    @Test
+    void useOfAnIdleCoreLeavesNoDebt() {
+        runnableCount = 0;
+        searchForAnHour();
+        assertThat(reservation.canStartSlice(SearchClass.CHEAP)).isTrue();
+
+        runnableCount = 2;
+
+        for (int millis = 0; millis < 1000; millis++) {
+            assertThat(trySearch(SearchClass.CHEAP)).isTrue();
+        }
+    }
+
+    private void searchForAnHour() {
+        int millis = Math.toIntExact(Duration.ofHours(1).toMillis());
+        unsampledClassNanos.put(SearchClass.CHEAP, millis * MILLISECOND);
+        runQueryThread(millis);
+    }
+
     private void addDebt(int coreCount) {
         long nanos = 2 * BackgroundReservation.MAX_CREDIT.toNanos();
         nanoTime.addAndGet(nanos);
