@@ -71,3 +71,8 @@ threads and disk threads 2.5 s, which is the build's own work. Write barriers, p
 **Tests.** `ShardBlockPoolTest` checks that unequal shards share a block, and that it outlasts collections. `ShardPriorityTest.indexesLeaveRoomUntilTheCommit` and
 `standbyIndexesYieldAtTheStartOfABuildAndReturnAfterIt` check the limits. Each failed with its mechanism disabled.
 No test counts full collections, which depend on timing.
+
+## At full size
+
+With all of these changes, the three plain nights on 400 workers had 1, 8 and 7 full collections in all, of about 0.35 s. Those that were read left 0.9 to 1.0 GB, so the heap was not full.
+Nights with 10 million rows on each of 30 workers had 3 to 27. The bug stays open.

@@ -16,3 +16,7 @@ plus the scan instead of 8 s plus the scan: 28 s instead of 18 with 5M rows (cal
 So did two nights on 30 workers with 10M rows each, where the 8 s are no obstacle. That part is open, and has no test, since the simulation cannot tell such a machine from the slow worker of [K750](K750-slow-workers.md).
 
 **Tests.** `RebuildWorkTest.rebuildsWithoutAFaultReplaceNoRowFile`, unchanged, which failed on twelve of twelve seeds. `ReplacementPolicyTest` has the rule, and `SuccessiveLossesTest` the backlog.
+
+## At full size
+
+With the final rule, each of the three plain nights on 400 workers still scanned once, during `shards`, for one to four slow machines; 0.5.0 scanned once or twice. The night with prints did not. The bug stays open.

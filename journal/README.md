@@ -37,6 +37,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [time-table-0.5.0](time-table-0.5.0.md) | Where the time of a night goes at 2 billion rows, and what starts K500 |
 | | [night-at-full-size](night-at-full-size.md) | The time table of 0.6.0 beside 0.5.0, and what stands in the way |
 | | [night-on-66-workers](night-on-66-workers.md) | Successive commits on one cluster |
+| | [one-machine-0.6.0](one-machine-0.6.0.md) | First builds, nights and prints of 0.6.0 and 0.5.0 on one machine |
 | | [faults-on-30-workers](faults-on-30-workers.md) | Nights and queries with dead workers, slow workers and an overload |
 | | [serial-training](serial-training.md) | Pushing levels without a barrier, and the pull of the samples |
 | | [pass-barrier](pass-barrier.md) | Where the time of `partition` goes |
@@ -527,4 +528,5 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K901](K901-resumed-import-of-0.5.0.md): an import of 0.5.0 was resumed with the new readers
 - [K902](K902-request-above-the-level.md): a request that needs feature level 2 got status 500 at level 1
 - [K910](K910-pass-of-an-earlier-term.md): a leader that was elected again waited for its earlier pass for ever
+- [K935](K935-shedding-without-spare-capacity.md): the shedding of searches prolonged an overload
 - [K950](K950-pinned-carriers.md): a node deadlocks during its start
