@@ -75,4 +75,4 @@ No test counts full collections, which depend on timing.
 ## At full size
 
 With all of these changes, the three plain nights on 400 workers had 1, 8 and 7 full collections in all, of about 0.35 s. Those that were read left 0.9 to 1.0 GB, so the heap was not full.
-Nights with 10 million rows on each of 30 workers had 3 to 27. The bug stays open.
+Nights with 10 million rows on each of 30 workers had 1 to 82 without a fault, and up to 450 in an overload. The bug stays open.

@@ -38,3 +38,32 @@ All 412 compared answers equalled a scan. The overload is 200 kNN queries a seco
 
 The overloaded night answered 63 queries a second, and no node ended. Its limit of 280 s was below the target of four nights, 336 s, so it shows neither a hit nor a miss. It made 35,053 hedges and 2,239 index loads:
 the budget bounds them per query, and they still cost much of the cluster.
+
+## The third series
+
+Two more clusters, from empty disks, with other victims and `244b96d5`, which [sheds searches only beside spare capacity](K935-shedding-without-spare-capacity.md). All 257 compared answers equalled a scan.
+The seconds run from the submission, so the slowed night includes about 16 s and the overloaded one about 10 s outside its phases, presumably a wait for disk space.
+
+| Cluster | Condition, in order | Night, s | Query p50, p99 ms | Failed queries | Full collections |
+|---|---|--:|---|--:|--:|
+| A | Night | 88 | 118, 900 | 0 | 1 |
+| | No build | | 72, 383 | 0 | 0 |
+| | Workers 2 and 20 dead, no build | | 133, **1,287** | 0 | 0 |
+| | The same, a night | 119 | 199, **2,984**; 3,496 after the switch | 0 | 10 |
+| B | Night, without a fault | 111 | 187, **2,732** | 0 | **82** |
+| | Workers 11 and 27 slowed | 105 | 154, 1,394 | 0 | 33 |
+| | Overload | 178 | 4,329, 26,935 | 23,444 of 36,301 | 450 |
+
+Cluster B's plain night was its worst without an overload, with 582 index loads; no samples of the workers were kept to say why. It also flatters the two ratios after it. Against cluster A's night they are 1.2 and 2.0.
+The overloaded night answered 72 queries a second, and no node ended. These machines' capacity was not measured.
+
+## What is met
+
+| Target | Second series | Third series |
+|---|---|---|
+| Two dead: a p99 of 3 times that with all up | 0.8x | **3.4x** |
+| Two dead, a night: 1.5x, a p99 of 2 s, no failed query | 1.4x, **2.5 s**, none | 1.4x, **3.0 s**, none |
+| Two slow: the same | 1.4x, 1.5 s, none | 0.9x, 1.4 s, none |
+| Overload: 4x, and half of the capacity | **Cancelled at 3.3x**; 63 a second | 1.6x; 72 a second |
+
+With two dead workers, a night measured 2.6 and 3.8 million rows remotely, against 0.7 million without a fault, and loaded 250 to 350 indexes on demand, against under 30. The substitutes are thus the likely bottleneck, but no profile of one was taken.
