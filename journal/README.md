@@ -530,3 +530,4 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K910](K910-pass-of-an-earlier-term.md): a leader that was elected again waited for its earlier pass for ever
 - [K935](K935-shedding-without-spare-capacity.md): the shedding of searches prolonged an overload
 - [K950](K950-pinned-carriers.md): a node deadlocks during its start
+- [K951](K951-slow-rolling-restart.md): a rolling restart under load delays queries by seconds
