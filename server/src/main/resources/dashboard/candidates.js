@@ -2,17 +2,18 @@
 
 import { callApi, getDatasetPath } from './api.js';
 import { createElement, createNote, createTable } from './dom.js';
-import { describeRows, formatCount, formatSeconds } from './format.js';
+import { describeRows, formatCount, formatQuantity, formatSeconds, selectColumnClass } from './format.js';
 
 /** Returns the `version` and the `revision` that answered, and the elements of the answer as `content`. The node reads `file`. */
 export async function searchCandidates(dataset, file, options, signal) {
   const decodePath = getDatasetPath(dataset, `decode-vectors?file=${encodeURIComponent(file.name)}`);
   const { vectors, messages } = await callApi(decodePath, await readFile(file), signal);
   const answer = await callApi(getDatasetPath(dataset, 'candidates'), { ...options, vectors }, signal);
-  const summary = `${answer.candidates.length} candidates for ${formatCount(vectors.length)} vectors, `
-    + `from ${describeRows(options, answer)} at revision ${answer.revision}, in ${formatSeconds(answer.elapsed_seconds)}.`;
+  const summary = `${formatQuantity(answer.candidates.length, 'candidate')} for ${formatQuantity(vectors.length, 'vector')}, `
+    + `from ${describeRows(options, answer)} at revision ${answer.revision}, in ${formatSeconds(answer.elapsed_seconds)}.`
+    + (answer.candidates.length === options.limit ? ' These have the most votes; there may be more, also with as many as the last.' : '');
   const table = createTable([
-    [options.group_by, (candidate) => candidate.value, 'text'],
+    [options.group_by, (candidate) => candidate.value, selectColumnClass(answer.candidates.map((candidate) => candidate.value))],
     ['Votes', (candidate) => formatCount(candidate.score), 'number'],
     ['Share of the vectors', (candidate) => createElement('progress', { value: candidate.score / vectors.length })],
   ], answer.candidates);

@@ -1,9 +1,9 @@
 // The datasets and their versions, and the selection that the tree map and the query form use.
 
-import { callApi } from './api.js';
+import { callApi, hasToken } from './api.js';
 import { describeLastBuild } from './builds.js';
 import { createBadge, createElement, createLink, createNote, createTable, getElement, setContent } from './dom.js';
-import { formatCompactCount, formatCount } from './format.js';
+import { formatCompactCount, formatQuantity } from './format.js';
 import { setQueryTarget } from './query.js';
 import { showSetupSteps } from './setup.js';
 import { showTree } from './tree.js';
@@ -47,10 +47,6 @@ export function isInputDeleted(build) {
   return datasets !== null && !datasets.some((dataset) => dataset.name === build.dataset && build.id >= dataset.first_build_id);
 }
 
-function isDatasetDeleted(name) {
-  return datasets !== null && !datasets.some((dataset) => dataset.name === name);
-}
-
 /** One row per version, newest first, or one row without a version for a dataset that has none. */
 function listRows() {
   return datasets.flatMap((status) => {
@@ -61,15 +57,19 @@ function listRows() {
   });
 }
 
-/** Returns the selection with the fields of its row, or with the `problem` that explains why it has no row. */
+/** Returns the selection with the fields of its row, and with a `problem` if it has no version. */
 function resolveTarget(rows) {
   if (selection === null) {
     return { problem: 'No dataset has a version.' };
   }
   const { dataset, pinnedVersion } = selection;
-  const versions = rows.filter((row) => row.dataset === dataset && row.version !== undefined);
+  const versions = rows.filter((row) => row.dataset === dataset);
   if (versions.length === 0) {
-    return { ...selection, problem: `Dataset ${dataset} ${isDatasetDeleted(dataset) ? 'does not exist' : 'has no version'}.` };
+    // The list omits the datasets that the token does not open.
+    return { ...selection, problem: `Dataset ${dataset} does not exist${hasToken() ? ', or this token does not open it' : ''}.` };
+  }
+  if (versions[0].version === undefined) {
+    return { ...selection, ...versions[0], problem: `Dataset ${dataset} has no version. Only its unindexed rows can be searched.` };
   }
   const selected = versions.find((row) => pinnedVersion === undefined || row.version === pinnedVersion);
   return selected
@@ -84,7 +84,7 @@ function selectRow(row) {
 
 function createStatusBadges(status) {
   const badges = [
-    status.unindexed_row_count > 0 && createBadge(`${formatCount(status.unindexed_row_count)} rows not built`, 'warning'),
+    status.unindexed_row_count > 0 && createBadge(`${formatQuantity(status.unindexed_row_count, 'row')} not built`, 'warning'),
     status.rolled_back_to && createBadge(`rolled back to v${status.rolled_back_to}`, 'warning'),
     status.normalized && createBadge('normalized', 'neutral'),
     describeLastBuild(status),
@@ -97,13 +97,12 @@ function renderDatasets() {
   const target = resolveTarget(rows);
   const getKey = (row) => `${row.dataset}/${row.version}`;
   setContent('datasets', rows.length === 0 ? createNote('The cluster has no datasets.') : createTable([
-    ['Dataset', (row) => row.dataset, 'text'],
-    ['Version', (row) => (row.version === undefined ? 'none' : createElement('span', {},
+    ['Dataset', (row) => createElement('div', {}, row.dataset, row.isLatest ? createStatusBadges(row.status) : null), 'text message'],
+    ['Version', (row) => (row.version === undefined ? createLink('none', () => selectRow(row)) : createElement('span', {},
       createLink(`v${row.version}`, () => selectRow(row)), ' ', row.isLatest ? createBadge('latest', 'good') : null))],
     ['Rows', (row) => formatCompactCount(row.row_count), 'number'],
     ['Dimension', (row) => row.dimension, 'number'],
     ['Digest', (row) => row.tree_digest && createElement('code', { title: row.tree_digest }, row.tree_digest.slice(0, 8))],
-    ['Status', (row) => (row.isLatest ? createStatusBadges(row.status) : null), 'text message'],
   ], rows, { getKey, selectedKey: getKey(target) }));
   setQueryTarget(target);
   showTree(target);

@@ -9,6 +9,15 @@ export function formatCount(count) {
   return count.toLocaleString('en');
 }
 
+export function formatQuantity(count, singular, plural = `${singular}s`) {
+  return `${formatCount(count)} ${count === 1 ? singular : plural}`;
+}
+
+/** Returns the class of a table column with these attribute values. Only text wraps, and a large integer arrives as a string. */
+export function selectColumnClass(values) {
+  return values.every((value) => /^-?\d{0,19}$/.test(value ?? '')) ? '' : 'text';
+}
+
 export function formatCompactCount(count) {
   return COMPACT_FORMAT.format(count);
 }

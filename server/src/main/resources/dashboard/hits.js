@@ -2,9 +2,9 @@
 
 import { callApi, getDatasetPath } from './api.js';
 import { createElement, createNote, createTable } from './dom.js';
-import { describeRows, formatCount, formatSeconds } from './format.js';
+import { describeRows, formatCount, formatQuantity, formatSeconds, selectColumnClass } from './format.js';
 
-/** The most hits that the page requests for a range query, and lists for any query. */
+/** The most hits or candidates that the page requests for a range query or a print, and lists for any query. */
 export const MAX_HIT_COUNT = 1000;
 
 /** Returns the `version` and the `revision` that answered, and the elements of the answer as `content`. */
@@ -25,12 +25,12 @@ function createContent(query, answer) {
   const { ids, labels, attributes = {}, squared_distances: distances } = answer;
   const columns = [
     ['Id', (index) => ids[index]],
-    labels && ['Label', (index) => labels[index], 'text'],
-    ...Object.entries(attributes).map(([name, values]) => [name, (index) => values[index], 'text']),
+    labels && ['Label', (index) => labels[index], selectColumnClass(labels)],
+    ...Object.entries(attributes).map(([name, values]) => [name, (index) => values[index], selectColumnClass(values)]),
     distances && ['Squared distance', (index) => distances[index].toPrecision(7), 'number'],
   ].filter(Boolean);
   const notes = [
-    `${formatCount(ids.length)} hits from ${describeRows(query, answer)} in ${formatSeconds(answer.elapsed_seconds)}.`,
+    `${formatQuantity(ids.length, 'hit')} from ${describeRows(query, answer)} in ${formatSeconds(answer.elapsed_seconds)}.`,
     ids.length === query.limit && `These are the ${query.type === 'radius' ? 'nearest hits' : 'hits with the smallest ids'}; there may be more.`,
     ids.length > MAX_HIT_COUNT && `The first ${formatCount(MAX_HIT_COUNT)} are listed.`,
   ].filter(Boolean);

@@ -2,7 +2,7 @@
 
 import { callApi } from './api.js';
 import { createElement, createNote, setContent } from './dom.js';
-import { formatCount, formatSeconds, sumValues } from './format.js';
+import { formatCount, formatQuantity, formatSeconds, sumValues } from './format.js';
 
 const WINDOW_MILLIS = 5 * 60_000;
 const RATE_WINDOW_MILLIS = 15_000;
@@ -77,7 +77,7 @@ function formatQuantile(buckets, bounds, quantile) {
 
 function createHistogram(buckets, bounds) {
   const maxCount = Math.max(...buckets);
-  const bars = buckets.map((count, index) => createElement('div', { title: `${formatCount(count)} queries` },
+  const bars = buckets.map((count, index) => createElement('div', { title: formatQuantity(count, 'query', 'queries') },
     createElement('div', { className: 'slot' }, createElement('div', {
       className: 'bar',
       style: { height: count === 0 ? '0' : `max(2px, ${100 * count / maxCount}%)` },

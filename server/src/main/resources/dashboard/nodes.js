@@ -2,14 +2,14 @@
 
 import { callApi } from './api.js';
 import { createBadge, createElement, createTable, setContent, showMessage } from './dom.js';
-import { compareNames, formatBytes, formatCount } from './format.js';
+import { compareNames, formatBytes, formatCount, formatQuantity } from './format.js';
 
 export async function refreshNodes() {
   const cluster = await callApi('cluster');
   const nodes = cluster.nodes
     .map((node) => ({ ...node, ...classifyNode(node, cluster) }))
     .sort((first, second) => compareNames(first.name, second.name));
-  setContent('node-summary', `${cluster.replica_count} replicas per file`);
+  setContent('node-summary', `${formatQuantity(cluster.replica_count, 'replica')} per file`);
   setContent('node-grid', ...nodes.map((node) =>
     createElement('span', { className: node.tone, title: `${node.name}: ${node.state}` })));
   setContent('nodes', createTable([

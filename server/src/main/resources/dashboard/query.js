@@ -2,9 +2,9 @@
 
 import { searchCandidates } from './candidates.js';
 import { createElement, createErrorNotice, createNote, getElement, setContent, showMessage } from './dom.js';
-import { formatCount } from './format.js';
+import { formatQuantity } from './format.js';
 import { MAX_HIT_COUNT, searchHits } from './hits.js';
-import { parseScalar, parseVector } from './vector.js';
+import { parseCount, parseScalar, parseVector } from './vector.js';
 
 const PREVIEW_VALUE_COUNT = 4;
 
@@ -17,13 +17,21 @@ let target = {};
 /** The pending or displayed search: its abort `controller` and, once answered, its `version` and `revision`. */
 let search = null;
 
+/** The column that the user chose in "Group by", by dataset. */
+const groupColumns = new Map();
+
 export function setQueryTarget(newTarget) {
   if (['dataset', 'pinnedVersion', 'problem'].some((field) => target[field] !== newTarget[field])) {
     discardAnswer();
   }
   target = newTarget;
   fields.unindexed.disabled = target.pinnedVersion !== undefined;
-  setContent('group-columns', ...['label', ...listAttributeNames()].map((name) => createElement('option', { dataset: { key: name } }, name)));
+  const columns = ['label', ...listAttributeNames()];
+  setContent('group-columns', ...columns.map((name) => createElement('option', { value: name, dataset: { key: name } }, name)));
+  const chosenColumn = groupColumns.get(target.dataset);
+  if (columns.includes(chosenColumn) && fields.group.value !== chosenColumn) {
+    fields.group.value = chosenColumn;
+  }
   getElement('random-query').disabled = target.dimension === undefined;
   setContent('query-title', target.version === undefined
     ? target.dataset
@@ -44,14 +52,14 @@ function showWarning() {
   const { problem, pinnedVersion, latestVersion, status } = target;
   if (search?.revision < status?.revision) {
     showMessage('query-warning', 'Rows were imported, deleted or corrected since this answer. Search again.');
-  } else if (includesUnindexed() && !problem?.endsWith('does not exist.')) {
+  } else if (includesUnindexed() && status) {
     showMessage('query-warning', '');
   } else if (pinnedVersion < latestVersion) {
     showMessage('query-warning', `Searches use version ${pinnedVersion}, but the latest is version ${latestVersion}.`);
   } else if (search?.version < latestVersion) {
     showMessage('query-warning', `This answer is from version ${search.version}. Search again to use version ${latestVersion}.`);
-  } else if (status?.unindexed_row_count > 0) {
-    showMessage('query-warning', `Searches omit the ${formatCount(status.unindexed_row_count)} rows that version ${latestVersion} lacks.`);
+  } else if (!problem && status?.unindexed_row_count > 0) {
+    showMessage('query-warning', `Searches omit the ${formatQuantity(status.unindexed_row_count, 'row')} that version ${latestVersion} lacks.`);
   } else {
     showMessage('query-warning', problem ?? '');
   }
@@ -102,9 +110,9 @@ function readQuery() {
   const query = { ...options, type: fields.type.value, attributes: attributes.length > 0 ? attributes : undefined };
   switch (query.type) {
     case 'candidates':
-      return { ...options, group_by: fields.group.value || 'label', k: fields.voters.valueAsNumber };
+      return { ...options, group_by: fields.group.value || 'label', k: parseCount('k', fields.voters.value), limit: MAX_HIT_COUNT };
     case 'knn':
-      return { ...query, vector: readVector('vector'), k: fields.k.valueAsNumber };
+      return { ...query, vector: readVector('vector'), k: parseCount('k', fields.k.value) };
     case 'radius':
       return { ...query, vector: readVector('vector'), radius: parseScalar('radius', fields.radius.value), limit: MAX_HIT_COUNT };
     default:
@@ -156,6 +164,7 @@ fields.type.onchange = () => {
   discardAnswer();
   showFieldsOfType();
 };
+fields.group.onchange = () => groupColumns.set(target.dataset, fields.group.value);
 // A browser restores the type after a navigation, without a change event.
 window.addEventListener('pageshow', showFieldsOfType);
 getElement('random-query').onclick = fillRandomValues;

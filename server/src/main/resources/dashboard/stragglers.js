@@ -1,7 +1,7 @@
 // Finds the workers that delayed a build. Finishing late is no proof: a healthy worker finishes late when it waits for
 // a slow peer or takes over its tasks. A straggler must therefore also be slow in steps that involve no other node.
 
-import { compareNames, formatSeconds, sumValues } from './format.js';
+import { compareNames, formatQuantity, formatSeconds, sumValues } from './format.js';
 
 const LOCAL_STEPS = new Set(['Accumulate', 'CountChildren', 'Build', 'Write', 'Sync']);
 
@@ -62,7 +62,7 @@ export function describeStragglers({ workers, medianSeconds }) {
     .map(({ name, isLate, delaySeconds, slowdown }) =>
       `${name} (${isLate ? `+${formatSeconds(delaySeconds)}, ` : ''}${slowdown.toFixed(1)} times as slow)`);
   const scope = workers.some((worker) => worker.isIncomplete) ? ' in the recorded tasks' : '';
-  return `${workers.length} workers. The median worker ended its last task at ${formatSeconds(medianSeconds)} (dashed line). `
+  return `${formatQuantity(workers.length, 'worker')}. The median worker ended its last task at ${formatSeconds(medianSeconds)} (dashed line). `
     + (stragglers.length === 0 ? `No stragglers${scope}.` : `Stragglers: ${formatList(stragglers)}.`);
 }
 

@@ -2,7 +2,7 @@
 
 import { callApi, getDatasetPath } from './api.js';
 import { createElement, createErrorNotice, createLink, createNote, getElement, setContent } from './dom.js';
-import { formatCompactCount, formatCount, sumValues } from './format.js';
+import { formatCompactCount, formatCount, formatQuantity, sumValues } from './format.js';
 
 const MIN_CAPTION_WIDTH = 44;
 const MIN_CAPTION_HEIGHT = 24;
@@ -123,8 +123,8 @@ function renderNode({ target, path, node }, childNodes) {
 
 function renderDetails(node) {
   setContent('tree-details', [
-    `${formatCount(node.row_count)} rows`,
-    node.children.length > 0 && `${node.children.length} children`,
+    formatQuantity(node.row_count, 'row'),
+    node.children.length > 0 && formatQuantity(node.children.length, 'child', 'children'),
     node.row_count > 0 && `ids ${formatCount(node.min_id)} to ${formatCount(node.max_id)}`,
     node.radius !== undefined && `radius ${node.radius.toPrecision(3)}`,
     node.workers && `shard ${node.shard} on ${node.workers.join(', ')}`,
@@ -133,7 +133,7 @@ function renderDetails(node) {
 
 function createTile(tile, bounds, onclick) {
   const { child, width, height } = tile;
-  const title = `child ${child.index}: ${formatCount(child.row_count)} rows`
+  const title = `child ${child.index}: ${formatQuantity(child.row_count, 'row')}`
     + (child.leaf ? ', a leaf' : '') + (child.shard === undefined ? '' : `, shard ${child.shard}`);
   const innerBounds = { x: 0, y: 0, width, height };
   const subtiles = layOutTiles(child.children, innerBounds).map((subtile) => createElement('span', {

@@ -53,6 +53,14 @@ export function parseScalar(name, text) {
   return parseNumbers(name, [text.trim()])[0];
 }
 
+/** A number field would drop a comma, and so read 1,5 as 15. The node checks the range. */
+export function parseCount(name, text) {
+  if (!/^\d{1,9}$/.test(text.trim())) {
+    throw new Error(`${name} is '${text}', but must be a whole number without separators, like 10`);
+  }
+  return Number(text);
+}
+
 /**
  * Removes the brackets, a final separator, and the line feeds that continue a row: inside brackets or after a separator.
  * The latter become carriage returns, which separate nothing and are trimmed from the fields.

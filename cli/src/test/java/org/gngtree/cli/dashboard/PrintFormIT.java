@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
@@ -12,7 +13,6 @@ import org.gngtree.api.QueryRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The filter, the attributes and the candidates of the query form. */
 class PrintFormIT extends DashboardFixture {
@@ -62,7 +62,6 @@ class PrintFormIT extends DashboardFixture {
     }
 
     @Test
-    @ExpectedToFail("K772: 'Group by' resets to the label after a visit to another dataset")
     void keepsTheGroupColumnAfterAVisitToAnotherDataset() throws InterruptedException {
         api.setDatasets(DATASET, ScriptedApi.formatDataset("textures", 2, 1));
         refreshUntil("#datasets", "textures");
@@ -78,6 +77,53 @@ class PrintFormIT extends DashboardFixture {
 
         assertThat(browser.runScript("return document.getElementById('group-columns').value"))
                 .isEqualTo("person");
+    }
+
+    @Test
+    void marksACandidateListThatReachesItsLimit() throws InterruptedException {
+        api.setReply(
+                "findCandidates",
+                "{version: 1, candidates: %s}".formatted(Collections.nCopies(1000, "{value: 7, score: 1}")));
+        selectPrint();
+        submitForm("candidates for 2 vectors");
+
+        assertThat(browser.listTexts("#answer p").getFirst()).contains("there may be more");
+        assertThat(((CandidatesRequest) api.lastArguments.get("findCandidates").getLast()).limit())
+                .isEqualTo(1000);
+    }
+
+    @Test
+    void searchesTheUnindexedRowsOfADatasetWithoutAVersion() throws InterruptedException {
+        api.setDatasets(DATASET, """
+                {name: 'latents', dimension: 2, row_count: 5, unindexed_row_count: 5, versions: [],
+                 attribute_columns: [{name: 'scene', type: 'string'}]}""");
+        refreshUntil("#datasets", "latents");
+        assertThat(browser.isVisible("#datasets tr:nth-child(2) button")).isTrue();
+        browser.clickElement("#datasets tr:nth-child(2) button");
+        browser.awaitText("#query-warning", "Dataset latents has no version");
+        assertThat(browser.listTexts("#group-columns option")).containsExactly("label", "scene");
+
+        browser.clickElement("[name=unindexed]");
+        api.setReply("runQuery", ScriptedApi.formatAnswer(0, 3));
+        browser.pasteText("[name=vector]", "1 2");
+        submitForm("from the unindexed rows");
+        assertThat(api.queries.getLast().dataset()).isEqualTo("latents");
+    }
+
+    @Test
+    void keepsALargeIntegerOnOneLine() throws InterruptedException {
+        api.setReply(
+                "runQuery",
+                "{version: 1, ids: [7], labels: ['%s'], squared_distances: [0], attributes: {person: [%s]}}"
+                        .formatted("specimen ".repeat(20), ODD_PERSON));
+        browser.setViewportWidth(1280);
+        browser.pasteText("[name=vector]", "1 2");
+        submitForm(ODD_PERSON);
+
+        assertThat(browser.runScript("""
+                const range = document.createRange();
+                range.selectNodeContents(document.querySelector('#answer td[data-heading=person]'));
+                return range.getClientRects().length;""")).isEqualTo(1L);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.gngtree.cli.dashboard.ScriptedApi.formatBuild;
 import static org.gngtree.cli.dashboard.ScriptedApi.formatDataset;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The query form must search what it shows, and show an answer only beside the query that produced it. */
 class QueryFormIT extends DashboardFixture {
@@ -75,12 +75,45 @@ class QueryFormIT extends DashboardFixture {
     }
 
     @Test
-    @ExpectedToFail("K772: the summary says '1 hits'")
     void usesTheSingularForOneHit() throws InterruptedException {
         openForm();
         searchVector("1 2", "from version 1");
 
         assertThat(browser.listTexts("#answer").getFirst()).contains("1 hit from");
+    }
+
+    @Test
+    void refusesADecimalCommaInK() throws InterruptedException {
+        openForm();
+        browser.typeText("[name=k]", "1,5");
+        searchVector("1 2", "k is '1,5'");
+        assertThat(api.queries).isEmpty();
+    }
+
+    @Test
+    void namesTheTokenAsAPossibleCauseOfAnUnlistedDataset() throws InterruptedException {
+        openForm();
+        browser.runScript("sessionStorage.setItem('gngtree.token', 'scoped')");
+        api.setDatasets(formatDataset("faces", 2, 1));
+        refreshUntil("#query-warning", "Dataset prints does not exist");
+        browser.runScript("sessionStorage.clear()");
+
+        assertThat(browser.listTexts("#query-warning").getFirst()).contains("or this token does not open it");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1100, 1280})
+    void showsTheDatasetsWithoutHorizontalScrolling(int width) throws IOException, InterruptedException {
+        api.setDatasets("""
+                {name: 'fingerprints', dimension: 2048, normalized: true, unindexed_row_count: 1200000,
+                 versions: [{version: 365, row_count: 10, tree_digest: 'f78450b9'}]}""");
+        browser.setViewportWidth(width);
+        openForm();
+        browser.saveScreenshot("datasets-" + width);
+
+        assertThat(browser.runScript(
+                        "const list = document.getElementById('datasets'); return list.scrollWidth - list.clientWidth"))
+                .isEqualTo(0L);
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DecodedVectors;
@@ -22,6 +23,10 @@ public final class VectorFileDecoder {
     /** Their decoders can take far more memory than the file has bytes, and no pool covers that on the path of a query. */
     private static final Set<VectorFormat> COMPRESSED_FORMATS =
             EnumSet.of(VectorFormat.NPZ, VectorFormat.HDF5, VectorFormat.PARQUET);
+
+    /** The first clause that names an option, and the rest of the message. */
+    private static final Pattern OPTION_ADVICE =
+            Pattern.compile("(?:[;.]| \\(see)(?= )[^;.]*? --[a-z].*", Pattern.DOTALL);
 
     private static final int BLOCK_ROW_COUNT = 256;
 
@@ -47,8 +52,17 @@ public final class VectorFileDecoder {
                     List.of(new MemoryFile(fileName, contents)), ReadOptions.QUERY.withVectorsOf(schema));
             return new DecodedVectors(readVectors(fileName, file), file.listMessages());
         } catch (IOException exception) {
-            throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(exception.getMessage()), exception);
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST, replaceOptionAdvice(String.valueOf(exception.getMessage())), exception);
         }
+    }
+
+    /** The readers' advice names options of the command line, which an upload lacks. */
+    private static String replaceOptionAdvice(String message) {
+        return OPTION_ADVICE
+                .matcher(message)
+                .replaceFirst(
+                        "; save it with one header line of the dataset's column names, commas and decimal points, or use the command line");
     }
 
     /** Returns the most that a reader holds, which is the sample of a text file. See journal/K742-decoder-memory.md. */

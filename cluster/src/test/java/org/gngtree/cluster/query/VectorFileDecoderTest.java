@@ -58,6 +58,20 @@ class VectorFileDecoderTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            x,z\\n1.5,2.5           | 'y'
+            1.5,2.5,3.5\\n1.5,2.5,4 | dimension
+            x,y\\nmm,mm\\n1.5,2.5    | line 2
+            x,y\\n"1.5,2.5          | invalid quotes
+            1,5;2,5\\n3,5;4,5;6      | p.csv
+            """)
+    void advisesNoOptionOfTheCommandLine(String text, String expectedMessage) {
+        assertThatThrownBy(() -> decodeText("p.csv", text.translateEscapes()))
+                .hasMessageContaining(expectedMessage)
+                .hasMessageNotContaining("--");
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 3, dimension", "1000001, 2, the limit is 2000000 values"})
     void refusesAMatrixOfTheWrongSize(int rowCount, int dimension, String expectedMessage) {
         byte[] contents = createMatrix(rowCount, dimension).array();
