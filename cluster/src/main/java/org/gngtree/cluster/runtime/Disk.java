@@ -50,6 +50,11 @@ public interface Disk {
 
     long getUsableBytes() throws IOException;
 
+    /** Returns the free space of one of the {@link #getDirectoryCount} directories. */
+    default long getDirectoryUsableBytes(int directoryIndex) throws IOException {
+        return getUsableBytes();
+    }
+
     /** Returns a number that is equal for the disks of one machine that share their free space. */
     long getVolumeId();
 

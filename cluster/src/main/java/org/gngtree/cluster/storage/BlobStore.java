@@ -159,6 +159,11 @@ public final class BlobStore {
         return Math.max(0, scheduler.runWork(Scheduler.WorkClass.DISK, disk::getUsableBytes) - reservedBytes);
     }
 
+    /** Returns the free space of one directory of the disk, including the reserve. */
+    long getDirectoryUsableBytes(int directoryIndex) {
+        return scheduler.runWork(Scheduler.WorkClass.DISK, () -> disk.getDirectoryUsableBytes(directoryIndex));
+    }
+
     /** Like {@link #getUsableBytes}, but limited by recent {@link WriteFailures}. Those refuse no write, since only a write shows their end. */
     long estimateWritableBytes() {
         return Math.min(getUsableBytes(), writeFailures.getLimitBytes());

@@ -18,6 +18,9 @@ public final class DiskProbe {
     private static final Duration INTERVAL = Duration.ofSeconds(5);
     static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    /** Bounds what a file system allocates for a file of one byte and its directory entry. */
+    private static final long MAX_PROBE_BYTES = 1 << 20;
+
     private final Tasks tasks;
     private final BlobStore store;
     private final MonitoredDisk disk;
@@ -114,25 +117,39 @@ public final class DiskProbe {
         }
     }
 
+    /** Returns whether every directory accepts a write, except full ones beside one that does. Those get no new files. */
     private boolean tryWriteFiles() {
-        try {
-            boolean hasReadAll = true;
-            for (int index = 0; index < disk.getDirectoryCount() && hasReadAll; index++) {
-                try (TemporaryFile file = store.createProbeFile(index)) {
-                    file.appendBytes(ByteBuffer.allocate(1));
-                    file.syncContents();
-                    hasReadAll = tryReadFile(file);
-                    if (!hasReadAll) {
-                        isReadable = false;
+        int directoryCount = disk.getDirectoryCount();
+        int fullCount = 0;
+        for (int index = 0; index < directoryCount; index++) {
+            try (TemporaryFile file = store.createProbeFile(index)) {
+                file.appendBytes(ByteBuffer.allocate(1));
+                file.syncContents();
+                if (!tryReadFile(file)) {
+                    isReadable = false;
+                    return true;
+                }
+            } catch (UncheckedIOException error) {
+                if (++fullCount == directoryCount || !isDirectoryFull(index)) {
+                    if (isWritable) {
+                        LOG.warn(
+                                "The disk accepts no writes in data directory {} of {}: {}",
+                                index + 1,
+                                directoryCount,
+                                String.valueOf(error.getCause()));
                     }
+                    return false;
                 }
             }
-            isReadable = hasReadAll;
-            return true;
+        }
+        isReadable = true;
+        return true;
+    }
+
+    private boolean isDirectoryFull(int directoryIndex) {
+        try {
+            return store.getDirectoryUsableBytes(directoryIndex) < MAX_PROBE_BYTES;
         } catch (UncheckedIOException error) {
-            if (isWritable) {
-                LOG.warn("The disk accepts no writes: {}", String.valueOf(error.getCause()));
-            }
             return false;
         }
     }

@@ -188,6 +188,12 @@ public final class MonitoredDisk implements Disk {
     }
 
     @Override
+    public long getDirectoryUsableBytes(int directoryIndex) throws IOException {
+        return runMetadataOperation(
+                "free space query", "the directory", () -> disk.getDirectoryUsableBytes(directoryIndex));
+    }
+
+    @Override
     public long getVolumeId() {
         return disk.getVolumeId();
     }

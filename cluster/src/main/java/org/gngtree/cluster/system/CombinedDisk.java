@@ -174,6 +174,11 @@ public final class CombinedDisk implements Disk {
     }
 
     @Override
+    public long getDirectoryUsableBytes(int directoryIndex) throws IOException {
+        return directories.get(directoryIndex).getUsableBytes();
+    }
+
+    @Override
     public long getVolumeId() {
         return directories.getFirst().getVolumeId();
     }

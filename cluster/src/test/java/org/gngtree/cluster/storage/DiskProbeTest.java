@@ -14,7 +14,6 @@ import org.gngtree.cluster.system.SystemScheduler;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskProbeTest {
     @AutoClose
@@ -27,10 +26,23 @@ class DiskProbeTest {
     }
 
     @Test
-    @ExpectedToFail("K774: one full directory makes the whole disk unwritable")
     void diskWithSpaceInOneDirectoryIsWritable(@TempDir Path first, @TempDir Path second) throws IOException {
         assertThat(probeDirectories(createFullDisk(first), new DirectoryDisk(second)))
                 .isTrue();
+    }
+
+    @Test
+    void diskWithoutSpaceInAnyDirectoryIsNotWritable(@TempDir Path first, @TempDir Path second) throws IOException {
+        assertThat(probeDirectories(createFullDisk(first), createFullDisk(second)))
+                .isFalse();
+    }
+
+    @Test
+    void failedDirectoryAfterAFullOneMakesTheDiskUnwritable(
+            @TempDir Path first, @TempDir Path second, @TempDir Path third) throws IOException {
+        assertThat(probeDirectories(
+                        createFullDisk(first), new DirectoryDisk(second), createUnwritableDisk(third, 1L << 30)))
+                .isFalse();
     }
 
     /** Returns whether the combined {@code directories} count as writable after one probe. */
@@ -42,13 +54,17 @@ class DiskProbeTest {
     }
 
     private static Disk createFullDisk(Path directory) throws IOException {
+        return createUnwritableDisk(directory, 0);
+    }
+
+    private static Disk createUnwritableDisk(Path directory, long usableBytes) throws IOException {
         Disk disk = new DirectoryDisk(directory);
         return (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
                     try {
                         return switch (method.getName()) {
                             case "createFile", "createCachedFile" -> throw new IOException("No space left on device");
-                            case "getUsableBytes", "getVolumeId" -> 0L;
+                            case "getUsableBytes", "getVolumeId" -> usableBytes;
                             default -> method.invoke(disk, arguments);
                         };
                     } catch (ReflectiveOperationException error) {
