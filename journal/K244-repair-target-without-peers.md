@@ -28,3 +28,15 @@ With eight workers in the zone, the files stayed at two copies for all 510 s, an
 All targets stay listed and fetch later, so the surplus copies are a cost of this fix. Not tried: excluding a zone in which the file has a stalled replica.
 
 **Tests.** `UnreachablePeersTest`. Its `lastReplicaIsCopiedAlthoughBothTargetsAreIsolated` and `thirdReplicaIsCopiedOutsideAPartitionedZone` failed with the first fix.
+
+## After six failed targets
+
+**Symptom,** found in the project's own records. With seven isolated workers, a file stayed at two copies for the ten simulated minutes of the test, although a connected, empty worker had joined.
+
+**Cause.** The limit that bounds a replica list also ended the search. The same held for a file in a single zone after three failed targets.
+
+**Fix.** At the limit, the leader replaces the newest failed target with a random worker every 30 s. The list keeps its length, and no confirmed replica is dropped. The usual choice, the least loaded worker, would alternate between two isolated ones.
+
+**Cost.** While a source is isolated, one catalog update per 30 s, of at most 2,000 files. With one connected worker among N candidates, the search takes N attempts on average.
+
+**Test.** `replicaIsCopiedAfterAnyNumberOfFailedTargets`, which failed before the fix.

@@ -31,7 +31,7 @@ Only the target knows why a fetch failed. It reports a file after 20 s of attemp
 | A slow fetch does not count | The timers gave it a surplus copy after a minute |
 | Without any success for 20 s, one failed file fails the whole queue | Each attempt of an isolated worker takes a connection timeout |
 | The zones of failed replicas come last until the file has three replicas | The zone may be cut off. Afterwards repair tries it again for the spread, up to three failed replicas |
-| No target is added after six have failed | The source may be the isolated worker |
+| After six have failed, a target only [replaces](K244-repair-target-without-peers.md#after-six-failed-targets) the newest failed one | The source may be the isolated worker |
 | With one confirmed replica, row files still wait for the failed ones | They may be the only other copy of its rows |
 
 **Cost.** Failed targets keep trying until they are dropped, so a short partition can cause surplus copies.

@@ -161,6 +161,36 @@ class UnreachablePeersTest {
         });
     }
 
+    /** The connected worker joins last, when more targets have failed than the replica list of a file may have. */
+    @Test
+    void replicaIsCopiedAfterAnyNumberOfFailedTargets() {
+        ScriptedCluster scripted = new ScriptedCluster(3, 1);
+        scripted.runUnchecked(() -> {
+            scripted.importer.uploadDistinctRows(5000);
+            scripted.convergence.awaitStorage();
+            for (int workerIndex = 0; workerIndex < 7; workerIndex++) {
+                addIsolatedWorker(scripted, "zone-0");
+            }
+            scripted.listHolders(scripted.findFirstChunk())
+                    .getLast()
+                    .getMachine()
+                    .killProcess();
+            scripted.convergence.waitUntilResolved(
+                    "targets-fail", () -> scripted.findFirstChunk().replicas().size() < 3 + 6 ? "pending" : null);
+
+            scripted.cluster.addWorker("zone-0");
+            String connected = scripted.cluster.getNodes().getLast().getName();
+
+            scripted.convergence.waitUntilResolved("replica-is-copied", () -> {
+                Blob chunk = scripted.findFirstChunk();
+                assertThat(chunk.replicas()).hasSizeLessThanOrEqualTo(3 + 6);
+                return chunk.replicas().size() == 3 && scripted.cluster.hasIntactFile(connected, chunk.name())
+                        ? null
+                        : chunk.toString();
+            });
+        });
+    }
+
     /** Both connected zones have a worker without the chunk. */
     @Test
     void thirdReplicaIsCopiedOutsideAPartitionedZone() {

@@ -200,6 +200,7 @@ final class Coordinator {
                 isCurrent,
                 MAINTENANCE_INTERVAL,
                 new RepairPlanner(
+                        node.scheduler(),
                         leadership,
                         replicator,
                         name -> repair.findMissingRows(name).isEmpty())::planRepairs);

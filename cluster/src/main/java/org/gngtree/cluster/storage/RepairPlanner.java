@@ -1,5 +1,6 @@
 package org.gngtree.cluster.storage;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.RowOrigin;
 import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.runtime.Scheduler;
 
 /**
  * Keeps every blob at its replica count and spread over zones, on the leader. It only edits replica lists; the workers
@@ -31,13 +33,20 @@ import org.gngtree.cluster.membership.Leadership;
 public final class RepairPlanner {
     private static final int MAX_CHANGE_COUNT = 2000;
 
+    /** The time between the replacements of a failed target, of which each costs a catalog update and may cause a surplus copy. */
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
+
+    private final Scheduler scheduler;
     private final Leadership leadership;
     private final BlobReplicator replicator;
     private final Predicate<String> isRestorable;
+    private long retryNanoTime;
 
     /** {@code isRestorable} accepts the name of a lost chunk unless the last attempt to restore it has missed rows. */
-    public RepairPlanner(Leadership leadership, BlobReplicator replicator, Predicate<String> isRestorable) {
-
+    public RepairPlanner(
+            Scheduler scheduler, Leadership leadership, BlobReplicator replicator, Predicate<String> isRestorable) {
+        this.scheduler = scheduler;
+        this.retryNanoTime = scheduler.getNanoTime();
         this.leadership = leadership;
         this.replicator = replicator;
         this.isRestorable = isRestorable;
@@ -56,13 +65,17 @@ public final class RepairPlanner {
         Map<RowOrigin, Boolean> isRestoringByOrigin = new HashMap<>();
         Set<String> awaitedChunks = listAwaitedChunks(health);
         Map<List<String>, Boolean> isHealthyByReplicas = new HashMap<>();
+        boolean isRetryDue = scheduler.getNanoTime() - retryNanoTime >= RETRY_INTERVAL.toNanos();
+        if (isRetryDue) {
+            retryNanoTime = scheduler.getNanoTime();
+        }
         for (Blob blob : catalog.blobs().values()) {
             if (isHealthyByReplicas.computeIfAbsent(blob.replicas(), workers -> isHealthy(health, placement, workers))
                     && !health.isReportedMissing(blob)
                     && !awaitedChunks.contains(blob.name())) {
                 continue;
             }
-            List<String> replicas = planReplicas(health, placement, targets, blob);
+            List<String> replicas = planReplicas(health, placement, targets, blob, isRetryDue);
             if (replicas.equals(blob.replicas()) && awaitedChunks.contains(blob.name())) {
                 replicas = planSortingReplica(health, targets, blob);
             }
@@ -136,8 +149,8 @@ public final class RepairPlanner {
                                 .anyMatch(name -> health.isLost(catalog.requireBlob(name)) && isRestorable.test(name)));
     }
 
-    private static List<String> planReplicas(
-            ReplicaHealth health, Placement placement, RepairTargets targets, Blob blob) {
+    private List<String> planReplicas(
+            ReplicaHealth health, Placement placement, RepairTargets targets, Blob blob, boolean isRetryDue) {
         List<String> adopted = health.isReadable(blob) ? List.of() : health.listUnlistedHolders(blob);
         if (!adopted.isEmpty()) {
             return Stream.concat(blob.replicas().stream(), adopted.stream()).toList();
@@ -159,7 +172,10 @@ public final class RepairPlanner {
                     .filter(worker -> health.acceptsData(worker) || !health.reportsMissing(worker, blob))
                     .toList();
         }
-        if (!confirmed.containsAll(viable) || !placement.isSufficient(viable)) {
+        if (!placement.isSufficient(viable)) {
+            return isRetryDue ? targets.replaceFailedTarget(blob, viable, scheduler::getRandomLong) : blob.replicas();
+        }
+        if (!confirmed.containsAll(viable)) {
             return blob.replicas();
         }
         List<String> kept = dropSurplusReplicas(placement, viable);

@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 
 /**
@@ -64,6 +66,34 @@ final class RepairTargets {
         }
     }
 
+    /**
+     * Returns the replicas of {@code blob}, with the newest failed one replaced if the failed ones prevent a further target. A choice by
+     * {@code random} reaches every worker in the end, whereas the least loaded ones may be those that have failed.
+     */
+    List<String> replaceFailedTarget(Blob blob, List<String> viableReplicas, LongSupplier random) {
+        List<String> failedReplicas = health.listFailedReplicas(blob);
+        if (!hasReachedFailureLimit(viableReplicas, failedReplicas)) {
+            return blob.replicas();
+        }
+        Set<String> excludedZones =
+                viableReplicas.size() < placement.getReplicaCount() ? Set.of() : placement.collectZones(viableReplicas);
+        List<String> candidates = streamCandidates(blob, excludedZones).toList();
+        if (candidates.isEmpty()) {
+            return blob.replicas();
+        }
+        String target = candidates.get(Math.floorMod(random.getAsLong(), candidates.size()));
+        recordReplica(target, blob);
+        List<String> replicas = new ArrayList<>(blob.replicas());
+        replicas.remove(failedReplicas.getLast());
+        replicas.add(target);
+        return replicas;
+    }
+
+    private boolean hasReachedFailureLimit(List<String> holders, List<String> failedReplicas) {
+        return failedReplicas.size()
+                >= (holders.size() < placement.getReplicaCount() ? MAX_FAILED_REPLICA_COUNT : MAX_FAILED_SPREAD_COUNT);
+    }
+
     /** Returns a further worker for {@code chunk} that has the space for it and for a sorted copy of its rows. */
     Optional<String> assignSortingTarget(Blob chunk) {
         Optional<String> target = findTarget(chunk, chunk.replicas(), Set.of(), worker -> {
@@ -82,13 +112,11 @@ final class RepairTargets {
 
     /** A whole zone may be cut off, so the zones of failed replicas are tried last until the file has enough replicas. */
     private Optional<String> findNextTarget(Blob blob, List<String> holders, List<String> failedReplicas) {
-        if (holders.size() >= placement.getReplicaCount()) {
-            return failedReplicas.size() < MAX_FAILED_SPREAD_COUNT
-                    ? findTargetInNewZone(blob, holders, Set.of())
-                    : Optional.empty();
-        }
-        if (failedReplicas.size() >= MAX_FAILED_REPLICA_COUNT) {
+        if (hasReachedFailureLimit(holders, failedReplicas)) {
             return Optional.empty();
+        }
+        if (holders.size() >= placement.getReplicaCount()) {
+            return findTargetInNewZone(blob, holders, Set.of());
         }
         Set<String> failedZones = placement.collectZones(failedReplicas);
         return findTargetInNewZone(blob, holders, failedZones)
@@ -123,15 +151,18 @@ final class RepairTargets {
     private Optional<String> findTarget(
             Blob blob, List<String> holders, Set<String> excludedZones, Predicate<String> isEligible) {
         List<String> unlistedHolders = health.listUnlistedHolders(blob);
+        return streamCandidates(blob, excludedZones)
+                .filter(isEligible)
+                .filter(worker -> !holders.contains(worker))
+                .min(Comparator.comparing((String worker) -> !unlistedHolders.contains(worker))
+                        .thenComparingLong(this::getAssignedBytes));
+    }
+
+    private Stream<String> streamCandidates(Blob blob, Set<String> excludedZones) {
         return workersByZone.entrySet().stream()
                 .filter(entry -> !excludedZones.contains(entry.getKey()))
                 .flatMap(entry -> entry.getValue().stream())
-                .filter(isEligible)
-                .filter(worker -> !holders.contains(worker)
-                        && !blob.replicas().contains(worker)
-                        && health.hasSpaceFor(worker, blob))
-                .min(Comparator.comparing((String worker) -> !unlistedHolders.contains(worker))
-                        .thenComparingLong(this::getAssignedBytes));
+                .filter(worker -> !blob.replicas().contains(worker) && health.hasSpaceFor(worker, blob));
     }
 
     private long getAssignedBytes(String worker) {
