@@ -55,7 +55,7 @@ missing heartbeat as no space. `BuildQueueTest` reproduces each.
 | Repetitions tried the same four or five full workers | Substitutes are random |
 
 The simulated disk also kept the space of a file that a rename replaced, so repetitions filled it faster than a real one.
-An import below 1 MiB, or one whose first label file does not fit, still gets 503 with the disk's error until its client gives up.
+An import below 1 MiB, or one whose first label file does not fit, needed [reports of the failed writes](K606-small-import-on-full-disks.md).
 
 ## The resulting rules
 

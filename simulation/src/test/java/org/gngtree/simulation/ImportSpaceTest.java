@@ -234,6 +234,61 @@ class ImportSpaceTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void smallImportIsAbortedBeforeItsClientStopsRetrying(int expectedRowCount) {
+        runScenario(() -> {
+            long idleId = beginImport("idle", 500, true).id();
+            long importId = beginImport("small", expectedRowCount, true).id();
+            setUsableBytes(_ -> true, 0);
+
+            assertRefusedInTime(() -> uploadChunks(importId, 1), ErrorCode.CONFLICT, "ran out of disk space");
+
+            assertThat(listImports()).extracting(OpenImport::id).containsExactly(idleId);
+            assertRefusedInTime(() -> beginImport("later", 500, true), ErrorCode.INSUFFICIENT_SPACE, "0 are available");
+        });
+    }
+
+    @Test
+    void smallGenerationIsAbortedBeforeItsClientStopsRetrying() {
+        runScenario(() -> {
+            setUsableBytes(_ -> true, 0);
+            assertRefusedInTime(() -> generateRows("generated", 500), ErrorCode.CONFLICT, "ran out of disk space");
+        });
+    }
+
+    @Test
+    void importIsAbortedIfItsFirstLabelFileDoesNotFit() {
+        runScenario(() -> {
+            long importId = beginImport("labelled", CHUNK_ROW_COUNT, true).id();
+            uploadChunks(importId, 1);
+            setUsableBytes(index -> index >= 2, 100_000);
+            List<String> labels = IntStream.range(0, CHUNK_ROW_COUNT)
+                    .mapToObj("%01000d"::formatted)
+                    .toList();
+
+            assertRefusedInTime(
+                    () -> client.runWithRetries("labels", api -> api.uploadLabels(importId, 0, labels)),
+                    ErrorCode.CONFLICT,
+                    "ran out of disk space");
+        });
+    }
+
+    @Test
+    void smallImportSurvivesDisksThatAreFullForAMinute() {
+        runScenario(() -> {
+            long importId = beginImport("small", CHUNK_ROW_COUNT, true).id();
+            setUsableBytes(_ -> true, 0);
+            CompletableFuture<Void> upload = client.startTask(() -> uploadChunks(importId, 1));
+            client.sleep(Duration.ofMinutes(1));
+            setUsableBytes(_ -> true, 6_000_000);
+
+            upload.join();
+
+            assertThat(listImports()).extracting(OpenImport::storedRowCount).containsExactly(500L);
+        });
+    }
+
     @Test
     void importsFindTheFewWorkersThatHaveSpace() {
         createCluster(12, 1);
@@ -305,6 +360,13 @@ class ImportSpaceTest {
 
     private List<OpenImport> listImports() {
         return client.callWithRetries("list", ClusterApi::listImports);
+    }
+
+    /** The clients retry a request for two minutes. */
+    private void assertRefusedInTime(Runnable request, ErrorCode expectedCode, String expectedMessagePart) {
+        CompletableFuture<Void> timeout = scripted.cluster.getClientProcess().startTimer(Duration.ofMinutes(2));
+        assertRefused(request, expectedCode, expectedMessagePart);
+        assertThat(timeout).isNotDone();
     }
 
     private static void assertRefused(Runnable request, ErrorCode expectedCode, String expectedMessagePart) {

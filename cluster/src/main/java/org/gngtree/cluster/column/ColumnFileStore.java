@@ -9,6 +9,7 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.membership.ImportWrites;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -62,7 +63,12 @@ public final class ColumnFileStore {
      * ImportCommands.AddChunks} records the result.
      */
     public StoredChunk storeColumns(long revision, ColumnUpload upload) {
-        node.catalogClient().awaitRevision(revision).requireOpenImport(BlobNames.getOwnerId(upload.name()));
+        long importId = BlobNames.getOwnerId(upload.name());
+        node.catalogClient().awaitRevision(revision).requireOpenImport(importId);
+        return ImportWrites.runReportingFailure(node, importId, upload.contents().length, () -> storeReplicas(upload));
+    }
+
+    private StoredChunk storeReplicas(ColumnUpload upload) {
         Blob blob;
         try (TemporaryFile file = store.createTemporaryFile(upload.contents().length)) {
             blob = file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {

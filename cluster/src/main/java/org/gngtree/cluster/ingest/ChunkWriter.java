@@ -8,6 +8,7 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.SequenceDigest;
 import org.gngtree.cluster.catalog.StoredChunk;
+import org.gngtree.cluster.membership.ImportWrites;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
@@ -38,8 +39,11 @@ final class ChunkWriter {
     }
 
     StoredChunk replicateChunk(Target target, Blob localFile) {
-        return target.describeChunk(
-                replicator.replicateLocalBlob(localFile, ChunkWorkers.getCopysetNumber(node, target)));
+        return target.describeChunk(ImportWrites.runReportingFailure(
+                node,
+                target.importId(),
+                localFile.size(),
+                () -> replicator.replicateLocalBlob(localFile, ChunkWorkers.getCopysetNumber(node, target))));
     }
 
     /** Stores the chunk durably on this worker alone. */
@@ -54,9 +58,10 @@ final class ChunkWriter {
     Blob writeLocalFile(Target target, ChunkIds ids, IntFunction<RowBlock> rowFunction) {
         Import openImport =
                 node.catalogClient().awaitRevision(target.revision()).requireOpenImport(target.importId());
-        return Tasks.runWithPermit(memoryPermits, () -> {
-            int dimension = openImport.dimension();
-            try (TemporaryFile file = store.createTemporaryFile((long) target.rowCount() * dimension * Float.BYTES)) {
+        int dimension = openImport.dimension();
+        long rowBytes = (long) target.rowCount() * dimension * Float.BYTES;
+        Supplier<Blob> write = () -> {
+            try (TemporaryFile file = store.createTemporaryFile(rowBytes)) {
                 return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
                     RowBlock rows = rowFunction.apply(dimension);
                     long contentHash = InputChecksum.sumContents(rows.getId(0), rows, _ -> true);
@@ -65,7 +70,9 @@ final class ChunkWriter {
                     return name;
                 }));
             }
-        });
+        };
+        return ImportWrites.runReportingFailure(
+                node, target.importId(), rowBytes, () -> Tasks.runWithPermit(memoryPermits, write));
     }
 
     /** Returns the {@link SequenceDigest} of the {@code values} of {@code target}. */

@@ -6,8 +6,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
@@ -19,6 +21,7 @@ import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.Refusal;
+import org.gngtree.cluster.membership.ImportWrites;
 import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
@@ -53,6 +56,12 @@ public final class ImportSupervisor {
 
     private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(30);
 
+    /**
+     * A shortage of space that has lasted this long is no outage any more, and gets a final answer although that frees no space. Clients
+     * retry for two minutes.
+     */
+    private static final Duration SHORTAGE_TIMEOUT = Duration.ofSeconds(90);
+
     /** How long the workers take to delete the chunks of an aborted import and report the space. */
     private static final Duration DELETION_REPORT_DELAY = Duration.ofSeconds(5);
 
@@ -66,8 +75,14 @@ public final class ImportSupervisor {
     /** Keeps two imports from being admitted to the same space. */
     private final Semaphore admissionPermit = new Semaphore(1, true);
 
-    /** By import id; guarded by this object's monitor, like the next field. */
+    /** By import id; guarded by this object's monitor, like the next three fields. */
     private final Map<Long, Activity> activities = new TreeMap<>();
+
+    /** The largest file that each import has failed to store since it last recorded one. */
+    private final Map<Long, FailedFile> failedFiles = new TreeMap<>();
+
+    /** The last time at which enough workers had {@link #MIN_USABLE_BYTES} or were silent. */
+    private long spaceNanoTime;
 
     private @Nullable Long abortNanoTime;
 
@@ -79,6 +94,7 @@ public final class ImportSupervisor {
         this.leadership = leadership;
         this.replicator = replicator;
         unblockedNanoTime = node.scheduler().getNanoTime();
+        spaceNanoTime = unblockedNanoTime;
     }
 
     /** Returns whether {@code stored} was aborted because its client was idle. */
@@ -100,12 +116,51 @@ public final class ImportSupervisor {
                 abortImport(candidate, ABANDONMENT_REASON + timeout.toMinutes() + " minutes");
             }
         }
-        Optional<OpenImport> blocked = findBlockedImport(imports);
+        DiskSpace space = new DiskSpace(leadership);
+        Placement placement = replicator.getPlacement(leadership.getCatalog());
+        Optional<OpenImport> blocked = findBlockedImport(imports, space, placement);
+        Set<Long> timedOutIds = updateShortages(space, placement);
+        // The abort of a larger import may make room for the others.
+        if (blocked.isEmpty() && !isDeletionPending()) {
+            imports.stream()
+                    .filter(candidate -> timedOutIds.contains(candidate.id()))
+                    .forEach(this::abortBlockedImport);
+        }
         if (blocked.isEmpty() || node.tasks().hasElapsed(unblockedNanoTime, FULL_DISK_TIMEOUT)) {
             unblockedNanoTime = node.scheduler().getNanoTime();
-            blocked.ifPresent(candidate -> abortImport(
-                    candidate, "the workers ran out of disk space after " + candidate.storedRowCount() + " rows"));
+            blocked.ifPresent(this::abortBlockedImport);
         }
+    }
+
+    private void abortBlockedImport(OpenImport blocked) {
+        abortImport(blocked, "the workers ran out of disk space after " + blocked.storedRowCount() + " rows");
+    }
+
+    /** Forgets the failed files that fit, and returns the ids of the imports whose writes have failed for the timeout. */
+    private synchronized Set<Long> updateShortages(DiskSpace space, Placement placement) {
+        long nanoTime = node.scheduler().getNanoTime();
+        if (!space.isExhausted(MIN_USABLE_BYTES, placement)) {
+            spaceNanoTime = nanoTime;
+        }
+        failedFiles.values().removeIf(file -> !space.isExhausted(file.size, placement));
+        return failedFiles.entrySet().stream()
+                .filter(entry ->
+                        entry.getValue().lastNanoTime - entry.getValue().firstNanoTime >= SHORTAGE_TIMEOUT.toNanos())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private synchronized boolean hasShortageTimedOut() {
+        return node.tasks().hasElapsed(spaceNanoTime, SHORTAGE_TIMEOUT);
+    }
+
+    public synchronized void recordFailure(ImportWrites.Failure failure) {
+        long nanoTime = node.scheduler().getNanoTime();
+        failedFiles.merge(
+                failure.importId(),
+                new FailedFile(failure.fileBytes(), nanoTime, nanoTime),
+                (earlier, latest) ->
+                        new FailedFile(Math.max(earlier.size, latest.size), earlier.firstNanoTime, nanoTime));
     }
 
     private Duration selectTimeout(OpenImport candidate) {
@@ -181,7 +236,10 @@ public final class ImportSupervisor {
                                 node.peers().describeDownWorkers(),
                                 createAdvice(imports));
         return Optional.of(new Refusal(
-                workerCount < replicaCount ? ErrorCode.UNAVAILABLE : ErrorCode.INSUFFICIENT_SPACE, message));
+                workerCount < replicaCount && !hasShortageTimedOut()
+                        ? ErrorCode.UNAVAILABLE
+                        : ErrorCode.INSUFFICIENT_SPACE,
+                message));
     }
 
     private static String createAdvice(List<OpenImport> imports) {
@@ -195,10 +253,8 @@ public final class ImportSupervisor {
     }
 
     /** Selects among the imports whose next chunk does not fit: one that exceeds its reservation, or else the newest. */
-    private Optional<OpenImport> findBlockedImport(List<OpenImport> imports) {
+    private Optional<OpenImport> findBlockedImport(List<OpenImport> imports, DiskSpace space, Placement placement) {
         Catalog catalog = leadership.getCatalog();
-        DiskSpace space = new DiskSpace(leadership);
-        Placement placement = replicator.getPlacement(catalog);
         return imports.stream()
                 .filter(candidate -> candidate.storedBytes() + candidate.reservedBytes() >= MIN_USABLE_BYTES
                         && candidate.storedRowCount() != candidate.expectedRowCount())
@@ -238,6 +294,7 @@ public final class ImportSupervisor {
                 int partCount = stored.chunks().size() + stored.labels().size();
                 if (activity == null || activity.partCount() != partCount) {
                     activity = new Activity(partCount, nanoTime);
+                    failedFiles.remove(stored.id());
                 }
                 activities.put(stored.id(), activity);
                 imports.add(describeImport(catalog, stored, Duration.ofNanos(nanoTime - activity.nanoTime())));
@@ -245,6 +302,7 @@ public final class ImportSupervisor {
                 abortNanoTime = nanoTime;
             }
         }
+        failedFiles.keySet().retainAll(activities.keySet());
         return imports;
     }
 
@@ -265,4 +323,7 @@ public final class ImportSupervisor {
     public record BeginRequest(ClientRequest request, ImportCommands.BeginImport command) {}
 
     private record Activity(int partCount, long nanoTime) {}
+
+    /** The times are those of the first and the last failure since the file has stopped fitting. */
+    private record FailedFile(long size, long firstNanoTime, long lastNanoTime) {}
 }

@@ -24,6 +24,7 @@ import org.gngtree.cluster.lease.JoinConfirmer;
 import org.gngtree.cluster.lease.LeaseGrantor;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.ImportKeepalive;
+import org.gngtree.cluster.membership.ImportWrites;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
@@ -123,6 +124,10 @@ final class Coordinator {
                 (_, command) -> Objects.requireNonNull(importSupervisor).beginImport(command));
         registerLeaderHandler(ImportKeepalive.KEEP_ALIVE, (_, importId) -> {
             Objects.requireNonNull(importSupervisor).recordKeepalive(importId);
+            return true;
+        });
+        registerLeaderHandler(ImportWrites.REPORT_FAILURE, (_, failure) -> {
+            Objects.requireNonNull(importSupervisor).recordFailure(failure);
             return true;
         });
         registerLeaderHandler(
