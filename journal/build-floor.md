@@ -6,7 +6,7 @@
 - Only search threads were counted. In an overload the HTTP and network threads took a quarter of the core, and still ran ahead of the build.
 - Demoted threads read procfs under a monitor that the network thread needed to start any search.
 
-**Decision.** `BackgroundReservation` has one rule: while a thread of a build, a bulk transfer or the compiler is runnable, queries may use twice the time of those threads.
+**Decision.** `BackgroundReservation` has one rule: while a thread of a build, a bulk transfer or the compiler is runnable, queries may use twice the time of those threads, or [five times the compiler's](K951-slow-rolling-restart.md).
 The queries' time includes the HTTP, relay and interactive network threads. Once 2 s of credit are spent, a search waits before its next slice. It never loses its priority.
 
 | Detail | Reason |

@@ -67,3 +67,7 @@ The overloaded night answered 72 queries a second, and no node ended. These mach
 | Overload: 4x, and half of the capacity | **Cancelled at 3.3x**; 63 a second | 1.6x; 72 a second |
 
 With two dead workers, a night measured 2.6 and 3.8 million rows remotely, against 0.7 million without a fault, and loaded 250 to 350 indexes on demand, against under 30. The substitutes are thus the likely bottleneck, but no profile of one was taken.
+
+## The fourth series
+
+**Question.** What saturates a substitute during a night with two dead workers, and do the fixes since the third series meet the targets? One machine cannot answer it: its workers share one page cache and one disk.

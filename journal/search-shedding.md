@@ -13,7 +13,7 @@ A caller reports a worker whose kNN search needs a progress check, after at leas
 | A worker is late in a period if it has three times the mean worker's reports | In a general overload, moving searches only adds work |
 | Once its late periods exceed the others by four, each further one sheds a quarter of its shards | The reports of one pause span up to three periods |
 | The first quarter returns after 30 s without that, and the others six periods apart. The quarters are fixed by the index's name | The substitutes know their shards from the heartbeat reply, and keep those indexes as serving ones |
-| At most a tenth of the workers shed, or one. Down workers count too | A substitute's search costs more, and its index takes memory |
+| At most a tenth of the workers shed, or one. Down and [starting](K951-slow-rolling-restart.md) workers count too | A substitute's search costs more, and its index takes memory |
 | A worker that counts as slow and is late sheds all at once | As in 0.5.0 |
 
 A worker that sheds anything is also the last choice as a relay and for measurements. Below feature level 2 the heartbeat reply has no quarters, so a worker keeps its searches until it has reached all four.

@@ -76,6 +76,31 @@ class ExtraSearchWorkTest {
         });
     }
 
+    /** Of 19 other workers, only one may be absent or shed. */
+    @Test
+    void lateWorkerKeepsItsSearchesWhileAnotherStarts() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            List<SimulatedNode> holders = scripted.listHolders(scenario.getIndexBlob(0));
+            SimulatedNode worker = holders.getFirst();
+            AtomicInteger lateCallCount = scenario.countSearches(worker);
+            countCalls(QueryPlan.FanOut.DIRECT, 150, QUERY_INTERVAL);
+            int usualCallCount = lateCallCount.get();
+            SimulatedNode startingWorker = holders.getLast();
+            startingWorker.getMachine().killProcess();
+            startingWorker.getMachine().setBackgroundSlowdown(1_000_000);
+            scripted.cluster.startNode(startingWorker);
+            worker.getMachine().setProcessorBusy(true);
+            worker.getMachine().setSearchSlowdown(3000);
+            countCalls(QueryPlan.FanOut.DIRECT, 150, QUERY_INTERVAL);
+            lateCallCount.set(0);
+
+            countCalls(QueryPlan.FanOut.DIRECT, 150, QUERY_INTERVAL);
+
+            assertThat(lateCallCount).hasValueGreaterThan(usualCallCount * 3 / 4);
+            setSearchSlowdown(1);
+        });
+    }
+
     /** No worker confirms the progress of its searches. Each step may replace two of them for free, and others from the saved budget. */
     @Test
     void stallOfAllWorkersAddsFewCalls() {

@@ -8,7 +8,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
 
 /** A restarted worker takes about 10 s to load each of its indexes. */
@@ -40,6 +42,24 @@ class RestartedWorkerTest {
                         .as("searches from %s", receiver.getName())
                         .isPositive();
             }
+        });
+    }
+
+    @Test
+    void substituteOfAStartingWorkerSearchesAtTheNormalPriority() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            List<SimulatedNode> holders = scripted.listHolders(scenario.getIndexBlob(0));
+            Machine substitute = holders.get(1).getMachine();
+            AtomicInteger searchCount = scenario.countSearches(holders.get(1));
+            restartSlowly(holders.subList(0, 1));
+            int lowPriorityCount = substitute.getWorkCount(Scheduler.WorkClass.BATCH_QUERY);
+
+            scenario.requireAnswer(
+                    scripted.cluster.getNode("coordinator-0"),
+                    QueryRequest.createRadius(scripted.dataset.getRow((int) scenario.readShardIds(0)[0]), 0));
+
+            assertThat(searchCount).hasPositiveValue();
+            assertThat(substitute.getWorkCount(Scheduler.WorkClass.BATCH_QUERY)).isEqualTo(lowPriorityCount);
         });
     }
 

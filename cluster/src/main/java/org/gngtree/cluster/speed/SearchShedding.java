@@ -28,7 +28,8 @@ final class SearchShedding {
 
     /**
      * A search on a substitute costs more, and its index takes memory, so at most one in this many workers sheds, or one.
-     * Down workers count too, because their shards already load the substitutes; they only give way to a worker that counts as slow.
+     * Down and starting workers count too, because their shards already load the substitutes; they only give way to a worker that counts as
+     * slow. Beyond the limit, quarters return without a delay.
      */
     private static final int WORKERS_PER_SHEDDING_WORKER = 10;
 
@@ -50,8 +51,8 @@ final class SearchShedding {
         return nanoTime - periodStartNanoTime >= period.toNanos();
     }
 
-    /** Evaluates the reports since the last call. */
-    void endPeriod(Set<String> liveWorkers, int downWorkerCount, Set<String> slowNodes, long nanoTime) {
+    /** Evaluates the reports since the last call. The absent workers are down or starting, and not among {@code liveWorkers}. */
+    void endPeriod(Set<String> liveWorkers, int absentWorkerCount, Set<String> slowNodes, long nanoTime) {
         reportCounts.keySet().retainAll(liveWorkers);
         int totalCount =
                 reportCounts.values().stream().mapToInt(Integer::intValue).sum();
@@ -71,8 +72,10 @@ final class SearchShedding {
             boolean isSlow = slowNodes.contains(entry.getKey());
             int step = worker.computeStep(lateWorkers.contains(entry.getKey()), isSlow, nanoTime);
             long otherCount = sheddingCount - Integer.signum(worker.shedQuarterCount);
-            if (step < 0 || otherCount + (isSlow ? 0 : downWorkerCount) < maxSheddingCount) {
+            if (step < 0 || otherCount + (isSlow ? 0 : absentWorkerCount) < maxSheddingCount) {
                 worker.shedQuarterCount = Math.min(QUARTER_COUNT, worker.shedQuarterCount + step);
+            } else if (!isSlow && worker.shedQuarterCount > 0) {
+                worker.shedQuarterCount--;
             }
             sheddingCount = otherCount + (worker.shedQuarterCount > 0 ? 1 : 0);
             if (worker.shedQuarterCount > 0) {

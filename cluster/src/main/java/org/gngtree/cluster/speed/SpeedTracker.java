@@ -83,15 +83,17 @@ public final class SpeedTracker {
     }
 
     private void endSheddingPeriod(Catalog catalog, Set<String> timedOutNodes, Set<String> slowNodes, long nanoTime) {
-        Map<Boolean, Set<String>> workersByTimeout = catalog.members().values().stream()
+        Set<String> absentNodes = new TreeSet<>(listStartingNodes(catalog, timedOutNodes));
+        absentNodes.addAll(timedOutNodes);
+        Map<Boolean, Set<String>> workersByAbsence = catalog.members().values().stream()
                 .map(Member::descriptor)
                 .filter(node -> node.role() == NodeRole.WORKER)
                 .map(NodeDescriptor::name)
-                .collect(Collectors.partitioningBy(timedOutNodes::contains, Collectors.toSet()));
+                .collect(Collectors.partitioningBy(absentNodes::contains, Collectors.toSet()));
         Map<String, Integer> oldCounts = shedding.getShedQuarterCounts();
         shedding.endPeriod(
-                workersByTimeout.getOrDefault(false, Set.of()),
-                workersByTimeout.getOrDefault(true, Set.of()).size(),
+                workersByAbsence.getOrDefault(false, Set.of()),
+                workersByAbsence.getOrDefault(true, Set.of()).size(),
                 slowNodes,
                 nanoTime);
         shedding.getShedQuarterCounts().forEach((name, count) -> {

@@ -20,6 +20,12 @@ import java.util.function.Supplier;
 final class BackgroundReservation {
     static final double QUERY_RATIO = 2;
 
+    /**
+     * The ratio for the optimizing compiler, which is that of their scheduling weights. A restarted worker compiles for seconds while it may
+     * already substitute for the next one. See journal/K951-rolling-restart-regression.md.
+     */
+    static final double COMPILER_QUERY_RATIO = 5;
+
     /** Queries earn the unused part of this share of the cores in any case, because other processes can starve the background threads. */
     static final double MIN_QUERY_SHARE = 0.25;
 
@@ -133,8 +139,9 @@ final class BackgroundReservation {
     private double addCredit(double credit, int partCount, Usage usage, long usedNanos, long elapsedNanos) {
         long chargedNanos = runnableCount > 0 ? usedNanos : 0;
         double minNanos = MIN_QUERY_SHARE * coreCount * elapsedNanos / partCount;
-        double earnedNanos =
-                Math.max(QUERY_RATIO * usage.background.cpuNanos() / partCount, chargedNanos < minNanos ? minNanos : 0);
+        double entitledNanos =
+                QUERY_RATIO * usage.background.cpuNanos() + COMPILER_QUERY_RATIO * usage.background.compilerNanos();
+        double earnedNanos = Math.max(entitledNanos / partCount, chargedNanos < minNanos ? minNanos : 0);
         return Math.clamp(
                 credit + earnedNanos - chargedNanos,
                 (double) -coreCount * MAX_DEBT.toNanos(),

@@ -8,7 +8,6 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,11 +23,11 @@ public final class ThreadPriority {
     /** Half of the normal weight, so that small queries precede prints. */
     static final int BATCH_QUERY_NICE_VALUE = 3;
 
-    /**
-     * Nice values by prefix of the thread name. They let queries preempt these threads, which weigh at least as much as a
-     * build thread. The optimizing compiler otherwise takes half of a single core from queries for minutes.
-     */
-    private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 7, "bulk-io-", 5);
+    /** A fifth of the normal weight. The optimizing compiler otherwise takes half of a single core from queries for minutes. */
+    private static final int COMPILER_NICE_VALUE = 7;
+
+    /** Queries preempt bulk transfers, which still weigh more than a build thread. */
+    private static final int TRANSFER_NICE_VALUE = 5;
 
     private static final BackgroundThreads BACKGROUND_THREADS = new BackgroundThreads();
 
@@ -39,11 +38,12 @@ public final class ThreadPriority {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
                 String name = readThreadName(thread);
-                SERVICE_NICE_VALUES.forEach((prefix, niceValue) -> {
-                    if (name.startsWith(prefix)) {
-                        addBackgroundThread(thread, niceValue);
-                    }
-                });
+                if (name.startsWith("C2 Compiler")) {
+                    BACKGROUND_THREADS.addCompilerThread(thread);
+                    setNiceValue(getThreadId(thread), COMPILER_NICE_VALUE);
+                } else if (name.startsWith("bulk-io-")) {
+                    addBackgroundThread(thread, TRANSFER_NICE_VALUE);
+                }
             }
         } catch (IOException exception) {
             LOGGER.debug("cannot list the threads of this process", exception);
@@ -74,7 +74,11 @@ public final class ThreadPriority {
 
     private static void addBackgroundThread(Path threadDirectory, int niceValue) {
         BACKGROUND_THREADS.addThread(threadDirectory);
-        setNiceValue(Integer.parseInt(threadDirectory.getFileName().toString()), niceValue);
+        setNiceValue(getThreadId(threadDirectory), niceValue);
+    }
+
+    private static int getThreadId(Path threadDirectory) {
+        return Integer.parseInt(threadDirectory.getFileName().toString());
     }
 
     /** Returns an empty name if the thread has ended. */

@@ -78,6 +78,17 @@ class SearchSheddingTest {
     }
 
     @Test
+    void quartersReturnOnceAbsentWorkersUseUpTheLimit() {
+        assertThat(runPeriods(10, Set.of(WORKER))).isEqualTo(Map.of(WORKER, 4));
+
+        downWorkerCount = 2;
+        assertThat(runPeriods(10, Set.of(WORKER))).isEqualTo(Map.of(WORKER, 4));
+
+        downWorkerCount = 3;
+        assertThat(runPeriods(4, Set.of(WORKER))).isEmpty();
+    }
+
+    @Test
     void slowWorkerShedsAllFromALateSearchUntilTheEndOfItsMark() {
         slowNodes = Set.of(WORKER);
         assertThat(runPeriods(20, Set.of())).isEmpty();

@@ -25,6 +25,7 @@ class BackgroundReservationTest {
     private final BackgroundReservation reservation = createReservation(1);
     private long unsampledQueryNanos;
     private long unsampledBuildNanos;
+    private long unsampledCompilerNanos;
     private volatile int runnableCount = 2;
     private int buildMillis;
     private int queryMillis;
@@ -45,6 +46,29 @@ class BackgroundReservationTest {
         }
 
         assertThat((double) buildMillis / (buildMillis + queryMillis)).isBetween(0.3, 0.36);
+    }
+
+    /** A substitute for a stopped worker can need four fifths of its core, while its compiler always has work after a restart. */
+    @Test
+    void compilerDelaysNoSearchBelowFourFifthsOfTheCore() {
+        for (int millis = 0; millis < TOTAL_MILLIS; millis++) {
+            if (millis % 5 == 0) {
+                runCompiler();
+            } else {
+                assertThat(trySearch(SearchClass.CHEAP)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void floodOfSearchesLeavesTheCompilerASixthOfTheCore() {
+        for (int millis = 0; millis < TOTAL_MILLIS; millis++) {
+            if (!trySearch(SearchClass.CHEAP)) {
+                runCompiler();
+            }
+        }
+
+        assertThat(1 - (double) queryMillis / TOTAL_MILLIS).isBetween(0.15, 0.18);
     }
 
     @Test
@@ -174,10 +198,11 @@ class BackgroundReservationTest {
                 nanoTime::get,
                 () -> {
                     BackgroundReservation.Usage usage = new BackgroundReservation.Usage(
-                            new BackgroundThreads.Usage(unsampledBuildNanos, runnableCount),
+                            new BackgroundThreads.Usage(unsampledBuildNanos, unsampledCompilerNanos, runnableCount),
                             new QueryThreads.Usage(unsampledQueryNanos, Map.copyOf(unsampledClassNanos)));
                     sampleCount++;
                     unsampledBuildNanos = 0;
+                    unsampledCompilerNanos = 0;
                     unsampledQueryNanos = 0;
                     unsampledClassNanos.clear();
                     return usage;
@@ -199,6 +224,11 @@ class BackgroundReservationTest {
         nanoTime.addAndGet(millis * MILLISECOND);
         unsampledQueryNanos += millis * MILLISECOND;
         queryMillis += millis;
+    }
+
+    private void runCompiler() {
+        nanoTime.addAndGet(MILLISECOND);
+        unsampledCompilerNanos += MILLISECOND;
     }
 
     private void runBuild() {

@@ -40,6 +40,19 @@ class BackgroundThreadsTest {
     }
 
     @Test
+    void reportsTheTimeOfTheCompilerSeparately() throws IOException {
+        threads.addCompilerThread(Path.of("/proc/thread-self").toRealPath());
+
+        BackgroundThreads.Usage usage;
+        do {
+            usage = threads.sampleUsage();
+            assertThat(usage.cpuNanos()).isZero();
+        } while (usage.compilerNanos() == 0);
+
+        assertThat(usage.runnableCount()).isEqualTo(1);
+    }
+
+    @Test
     void waitingAndEndedThreadsAreNotRunnable() throws Exception {
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
             executor.submit(this::addCallingThread).get();

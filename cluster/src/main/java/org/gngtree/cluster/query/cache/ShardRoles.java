@@ -12,6 +12,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.speed.NodeSpeeds;
 
 /** Determines which of this worker's shards queries will reach, and thus what is worth its memory. Thread-safe. */
 public final class ShardRoles {
@@ -84,13 +85,16 @@ public final class ShardRoles {
 
     /**
      * Returns the index of this worker among the replicas of {@code blob} in the order of their health, or {@link #NO_RANK}. Only the
-     * leader's view counts, because one failed call of this worker moves no other node's queries.
+     * leader's view counts, because one failed call of this worker moves no other node's queries. A starting worker prepares for the
+     * queries that it will get.
      */
     int getReplicaRank(Blob blob) {
         CatalogClient catalogClient = node.catalogClient();
+        NodeSpeeds speeds = catalogClient.getSpeeds();
         return blob.replicas().stream()
                 .sorted(Comparator.comparing(catalogClient::hasHeartbeatTimedOut)
-                        .thenComparing(worker -> catalogClient.getSpeeds().isShed(worker, blob.name())))
+                        .thenComparing(worker -> speeds.isStarting(worker) && !worker.equals(node.getName()))
+                        .thenComparing(worker -> speeds.isShed(worker, blob.name())))
                 .toList()
                 .indexOf(node.getName());
     }
