@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
@@ -25,12 +26,7 @@ final class ProblemResponses {
 
     private ProblemResponses() {}
 
-    /**
-     * Sends the response at once, and then discards the unread part of the request body. Never waits for the client.
-     *
-     * <p>Closing a socket with unread input resets the connection, and a client that is still sending then loses the
-     * response. A client that sent Expect watches for an early response and may never send the body.
-     */
+    /** Never waits for the client. */
     static void sendProblem(Response response, InputStream requestBody, ApiException error, Callback callback)
             throws IOException {
         ErrorCode code = error.getCode();
@@ -42,16 +38,10 @@ final class ProblemResponses {
         }
         byte[] body = encodeProblem(code.getHttpStatus(), code, error.getMessage());
         response.setStatus(code.getHttpStatus());
-        response.getHeaders().put(HttpHeader.CONTENT_TYPE, CONTENT_TYPE).put(HttpHeader.CONTENT_LENGTH, body.length);
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, CONTENT_TYPE);
         // The stream releases its partly read buffer.
         requestBody.skipNBytes(requestBody.available());
-        Request request = response.getRequest();
-        response.write(
-                false,
-                ByteBuffer.wrap(body),
-                request.getHeaders().contains(HttpHeader.EXPECT)
-                        ? callback
-                        : Callback.from(new BodyDiscarder(request, callback), callback::failed));
+        BodyDiscarder.sendResponse(response, body, callback);
     }
 
     /** Answers a request that Jetty rejects before routing, such as one with a malformed URI or too large a header. */
@@ -64,7 +54,7 @@ final class ProblemResponses {
             default -> ErrorCode.INVALID_REQUEST;
         };
         String detail = (String) request.getAttribute(ErrorHandler.ERROR_MESSAGE);
-        response.getHeaders().put(HttpHeader.CONTENT_TYPE, CONTENT_TYPE);
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, CONTENT_TYPE).put(HttpFields.CONNECTION_CLOSE);
         response.write(true, ByteBuffer.wrap(encodeProblem(status, code, detail)), callback);
         return true;
     }

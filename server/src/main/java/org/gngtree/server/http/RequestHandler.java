@@ -2,7 +2,6 @@ package org.gngtree.server.http;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpField;
@@ -105,7 +104,7 @@ final class RequestHandler extends Handler.Abstract {
                 byte[] body = result instanceof byte[] document ? document : ApiJson.MAPPER.writeValueAsBytes(result);
                 monitor.recordSuccess(call, result);
                 setHeaders(route, result, response);
-                response.write(true, ByteBuffer.wrap(body), callback);
+                BodyDiscarder.sendResponse(response, body, callback);
                 return;
             }
             admission.runAdmitted(route.loadClass(), request, (memory, pace) -> {
