@@ -12,4 +12,4 @@ No current row is affected. The file then counts as deleted, so importing it aga
 
 **Wrong guess.** A new catalog command was thought necessary.
 
-**Test.** `LostDeletionTest.everyVersionThatStaysListedCanBeVerified`. `RestoreModelTest` verifies only the version that it builds after a restore, since it does not always accept missing rows.
+**Test.** `LostDeletionTest.everyVersionThatStaysListedCanBeVerified`. [K980](K980-unnamed-erased-chunk.md) has since made the decision name these chunks.

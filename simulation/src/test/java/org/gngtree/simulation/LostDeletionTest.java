@@ -450,6 +450,32 @@ class LostDeletionTest {
         });
     }
 
+    @ParameterizedTest(name = "the backup has the removal: {0}")
+    @ValueSource(booleans = {true, false})
+    void decisionNamesAFileThatWasErasedSinceTheBackup(boolean backupHasRemoval) {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 1, row -> row == 0 ? "deleted" : "other");
+            scenario.importFile("removed.csv", 1, _ -> "removed person");
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            Runnable restoreEarlierLog = cluster.backUpLog();
+            scenario.removeFile(2);
+            Runnable restoreLog = backupHasRemoval ? cluster.backUpLog() : restoreEarlierLog;
+            scenario.buildVersion();
+            scenario.scripted.convergence.awaitStorage();
+            scenario.stopNodesCleanly();
+            scenario.forceRecovery(restoreLog, List.of());
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContaining("lack the ids 200 to 399")
+                    .hasMessageContaining("--accept-missing-rows");
+            client.callWithRetries("accept", api -> api.recoverDeletions(DATASET, true, true, "accept"));
+
+            assertThat(scenario.deletePersons("deleted").deletedRowCount()).isEqualTo(1);
+            assertThat(scenario.awaitBuild(scenario.submitBuild()).rowCount()).isEqualTo(199);
+        });
+    }
+
     /**
      * Corrects the rows of file 2 while a worker with their chunk is stopped, runs {@code removeRows}, and restores the catalog once no file
      * has the new value. Runs {@code decide}, and returns the person of one of those rows, or empty if it does not exist.

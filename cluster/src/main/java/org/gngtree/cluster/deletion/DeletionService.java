@@ -3,7 +3,6 @@ package org.gngtree.cluster.deletion;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -83,11 +82,7 @@ public final class DeletionService {
                 OrphanedEdits.selectNewestSections(files),
                 applies ? deletedIds : IdSet.fromIds());
         recovery.deleteStaleRows(staleRows.ids(), acceptsMissingRows ? null : deletedIds, key);
-        Set<String> staleChunks = new TreeSet<>(staleRows.lostChunks());
-        if (acceptsMissingRows) {
-            staleChunks.addAll(chunks.listLostRemovedChunks(node.getCatalog().requireDataset(dataset)));
-        }
-        Optional<ApiException> missingRows = chunks.recoverChunks(dataset, staleChunks, acceptsMissingRows);
+        Optional<ApiException> missingRows = chunks.recoverChunks(dataset, staleRows.lostChunks(), acceptsMissingRows);
         Optional<Long> revision;
         try {
             revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();

@@ -26,6 +26,7 @@ import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.SnapshotKey;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
@@ -51,19 +52,21 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
      * Replaces each chunk of dataset {@code name} into whose successor the lost history has folded a correction that the listed edits lack,
      * even if the files of the chunk are intact. Throws a retryable error unless all are replaced.
      *
-     * <p>A lost chunk of which the successors lack rows that no known edit has deleted is replaced only if {@code acceptsMissingRows}.
+     * <p>A lost chunk of which the successors, if any, lack rows that no known edit has deleted is replaced only if {@code acceptsMissingRows}.
      * Otherwise the result names those rows. It is thrown if such a chunk has a folded correction, or is one of {@code staleChunks},
      * which are lost and must be replaced even without a successor.
      */
     public Optional<ApiException> recoverChunks(String name, Set<String> staleChunks, boolean acceptsMissingRows) {
         ChunkReplacer replacer =
                 new ChunkReplacer(node, edits, node::getCatalog, node.catalogClient()::submitCommand, _ -> {});
+        Catalog initial = node.catalogClient().readLatest();
+        Set<String> absentChunks = listAbsentChunks(initial, initial.requireDataset(name));
         for (int failureCount = 0; failureCount < MAX_FAILURE_COUNT; ) {
             Catalog catalog = node.catalogClient().readLatest();
             Dataset dataset = catalog.requireDataset(name);
             OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
             ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
-            if (successors.isEmpty() && staleChunks.isEmpty()) {
+            if (successors.isEmpty() && staleChunks.isEmpty() && absentChunks.isEmpty()) {
                 return Optional.empty();
             }
             List<EditSection> sections = loadSections(orphaned);
@@ -85,7 +88,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                                                 valuelessIdsByName))) {
                             foldedChunks.add(chunk);
                         }
-                        if (isStale || !ranges.isEmpty()) {
+                        if (isStale || !ranges.isEmpty() || absentChunks.contains(chunk.blobName())) {
                             gapsByChunk.put(
                                     chunk,
                                     ChunkSuccessors.listGaps(
@@ -169,13 +172,23 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
     /** The rows of intact chunks can be deleted. The {@code lostChunks} must be replaced instead, or a late copy would restore their old values. */
     public record StaleRows(IdSet ids, Set<String> lostChunks) {}
 
-    /** Returns the names of the lost chunks of removed files. Only earlier versions and builds need them. */
-    public Set<String> listLostRemovedChunks(Dataset dataset) {
-        return selectLostChunks(dataset.input().files().stream()
-                        .filter(file -> file.endBuildId() != null)
-                        .flatMap(file -> file.chunks().stream())
-                        .toList())
-                .stream()
+    /** Returns the names of the chunks that a lost history may have erased. Below feature level 2, only reading them rules that out. */
+    private Set<String> listAbsentChunks(Catalog catalog, Dataset dataset) {
+        List<Chunk> chunks = dataset.input().files().stream()
+                .filter(_ -> !catalog.findHistoryId().isEmpty())
+                .flatMap(file -> file.chunks().stream())
+                .toList();
+        if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2) {
+            return selectLostChunks(chunks).stream().map(Chunk::blobName).collect(Collectors.toSet());
+        }
+        Set<String> absentNames = AbsentFiles.selectAbsentNames(
+                node,
+                chunks.stream()
+                        .flatMap(chunk -> chunk.listBlobNames().stream())
+                        .map(catalog::requireBlob)
+                        .toList());
+        return chunks.stream()
+                .filter(chunk -> chunk.listBlobNames().stream().anyMatch(absentNames::contains))
                 .map(Chunk::blobName)
                 .collect(Collectors.toSet());
     }
@@ -232,12 +245,20 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 .toList();
     }
 
+    /** The lost history may have moved the file to any worker. */
     private boolean isColumnFileLost(Catalog catalog, Chunk chunk) {
         Blob file = chunk.labelBlobName() == null ? null : catalog.blobs().get(chunk.labelBlobName());
         return file != null
                 && file.replicas().stream().noneMatch(node.catalogClient()::hasHeartbeatTimedOut)
                 && !Tasks.tryAction(
-                        "Reading " + file.name(), () -> ChunkRewriter.describeFile(node, file.name(), file.replicas()));
+                        "Reading " + file.name(),
+                        () -> ChunkRewriter.describeFile(
+                                node,
+                                file.name(),
+                                Stream.concat(file.replicas().stream(), catalog.listWorkers().stream())
+                                        .distinct()
+                                        .filter(worker -> !node.catalogClient().hasHeartbeatTimedOut(worker))
+                                        .toList()));
     }
 
     /** Returns whether neither {@code chunk} nor the listed edit files have the values of a correction up to {@code foldedRevision}. */

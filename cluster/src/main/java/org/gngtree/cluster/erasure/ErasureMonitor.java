@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ErasureStatus;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
@@ -47,9 +48,6 @@ public final class ErasureMonitor {
     private static final RpcMethod<Long, UnlistedOwners> LIST = RpcMethod.define(
             "erasure.list", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), Long.class, UnlistedOwners.class);
 
-    private static final RpcMethod<String, Boolean> HAS_FILE = RpcMethod.define(
-            "erasure.has-file", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), String.class, Boolean.class);
-
     private final NodeContext node;
     private final BlobStore store;
     private final OrphanedFiles orphans;
@@ -59,7 +57,7 @@ public final class ErasureMonitor {
         this.store = store;
         this.orphans = orphans;
         node.rpc().registerHandler(LIST, this::listLocalOwners);
-        node.rpc().registerHandler(HAS_FILE, name -> store.listBlobFiles().contains(name));
+        AbsentFiles.registerHandler(node, store);
     }
 
     /** Releases the edits that no chunk has, and confirms those that no node has. Runs on the leader. */
@@ -108,23 +106,15 @@ public final class ErasureMonitor {
                         && staleRevisions.contains(edit.revision()))
                 .map(Edit::fileName)
                 .takeWhile(name -> Optional.ofNullable(catalog.blobs().get(name))
-                                .filter(blob -> isAbsent(name, blob.replicas()))
-                                .isPresent()
-                        && isAbsent(name, List.copyOf(catalog.members().keySet())))
+                        .filter(blob -> isAbsent(blob)
+                                && isAbsent(blob.withReplicas(
+                                        List.copyOf(catalog.members().keySet()))))
+                        .isPresent())
                 .toList();
     }
 
-    /** Returns whether each of {@code members} confirms that it has no copy of file {@code name}, not even a damaged one. */
-    private boolean isAbsent(String name, List<String> members) {
-        if (members.stream().anyMatch(node.catalogClient()::hasHeartbeatTimedOut)) {
-            return false;
-        }
-        SortedMap<String, Boolean> replies = Broadcast.callEach(
-                node.scheduler(),
-                HedgePolicy.LARGE_QUERY,
-                members,
-                member -> node.peers().callNode(member, HAS_FILE, name));
-        return replies.size() == members.size() && !replies.containsValue(true);
+    private boolean isAbsent(Blob blob) {
+        return !AbsentFiles.selectAbsentNames(node, List.of(blob)).isEmpty();
     }
 
     public ErasureStatus describeErasure(String name) {
