@@ -63,43 +63,29 @@ class IndexPatchTest {
     @Test
     void replicasReceiveOnlyWhatTheyLackNightAfterNight() {
         AtomicLong copiedBytes = new AtomicLong();
-        AtomicLong localBytes = new AtomicLong();
         cluster.addListener(new ClusterListener() {
             @Override
             public void observeMessage(
                     SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                if (source.equals(target)) {
-                    localBytes.addAndGet(method.equals("blob.read") ? size : 0);
-                } else if (method.equals("blob.read") || method.contains("codebook")) {
+                if (method.equals("blob.read") || (method.contains("codebook") && !source.equals(target))) {
                     copiedBytes.addAndGet(size);
                 }
             }
         });
         runWithVersion(() -> {
             List<Long> nightlyBytes = new ArrayList<>();
-            List<Long> otherLocalBytes = new ArrayList<>();
             for (int night = 0; night < 3; night++) {
                 copiedBytes.set(0);
-                localBytes.set(0);
                 int fileCount = Math.ceilDiv(listBlobs(BlobKind.INDEX).size(), Inheritance.SHARDS_PER_FILE);
                 buildVersion(ExecutionPlan.Codebooks.KEEP);
                 nightlyBytes.add(copiedBytes.get());
                 assertThat(listBlobs(BlobKind.CODEBOOKS)).hasSize(fileCount);
-                // A holder reads its own codebook file through a call, once for each shard in it.
-                long fileBytes = listBlobs(BlobKind.CODEBOOKS).stream()
-                        .mapToLong(Blob::size)
-                        .max()
-                        .orElseThrow();
-                otherLocalBytes.add(
-                        localBytes.get() - (listBlobs(BlobKind.INDEX).size() + 1) * fileBytes);
             }
 
             copiedBytes.set(0);
-            localBytes.set(0);
             buildVersion(ExecutionPlan.Codebooks.TRAIN);
             // These files are so small that their codebooks and nodes are a third of them.
             assertThat(nightlyBytes).allMatch(bytes -> bytes < copiedBytes.get() - sumIndexBytes() / 3);
-            assertThat(otherLocalBytes).allMatch(bytes -> bytes < localBytes.get());
             assertThat(listBlobs(BlobKind.CODEBOOKS)).isEmpty();
             checkVersion();
         });

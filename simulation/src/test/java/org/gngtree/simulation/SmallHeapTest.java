@@ -2,6 +2,7 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.core.gng.TrainingVariant;
+import org.gngtree.core.shuffle.NodeStatistics;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
@@ -292,7 +294,8 @@ class SmallHeapTest extends SmallHeapFixture {
     @Test
     void sortRunsAreSizedWithTheIdsOfTheirRows() {
         int rowCount = 5 * TENTH_HEAP_ROW_COUNT;
-        List<Integer> scratchFileSizes = new ArrayList<>();
+        int partitionCount = 100;
+        List<byte[]> scratchFiles = new ArrayList<>();
         List<Integer> lastPassFileSizes = new ArrayList<>();
         AtomicBoolean hasStartedShards = new AtomicBoolean();
         ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
@@ -305,7 +308,7 @@ class SmallHeapTest extends SmallHeapFixture {
                     @Nullable SimulatedFile file) {
                 // Other temporary files are renamed, except the single byte of a write test.
                 if (operation == SimulatedDisk.Operation.DELETE && fileName.startsWith("tmp-") && file.getSize() > 1) {
-                    scratchFileSizes.add(file.getSize());
+                    scratchFiles.add(file.getContents());
                     if (hasStartedShards.get()) {
                         lastPassFileSizes.add(file.getSize());
                     }
@@ -320,7 +323,9 @@ class SmallHeapTest extends SmallHeapFixture {
         });
         scripted.runScenario(() -> {
             scripted.importer.uploadDistinctRows(rowCount);
-            awaitCommit(scripted, scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, 100, LEAF_SIZE)));
+            awaitCommit(
+                    scripted,
+                    scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, partitionCount, LEAF_SIZE)));
             scripted.convergence.awaitStorage();
         });
 
@@ -329,10 +334,12 @@ class SmallHeapTest extends SmallHeapFixture {
                 lastPassFileSizes.stream().mapToInt(Integer::intValue).summaryStatistics();
         assertThat(rowCount / sizes.getCount()).isBetween(maxRunRowCount / 2, maxRunRowCount);
         assertThat((double) sizes.getMax()).as("bytes of the largest run").isLessThan(1.2 * sizes.getAverage());
-        // A file of any pass holds the values of its run, and five bytes per row for packed ids, tree nodes and their
-        // statistics.
-        assertThat((long) Collections.max(scratchFileSizes))
-                .isBetween(HEAP_BYTES / 32 / 4, maxRunRowCount * (2 * Float.BYTES + 5));
+        // A file of any pass holds the statistics of its partitions, and then the values and packed ids of its run.
+        ByteBuffer largest =
+                ByteBuffer.wrap(Collections.max(scratchFiles, Comparator.comparingInt(file -> file.length)));
+        assertThat((long) largest.remaining()).isLessThanOrEqualTo(maxRunRowCount * (2 * Float.BYTES + 5));
+        LongStream.range(0, maxRunRowCount * partitionCount / rowCount).forEach(_ -> NodeStatistics.readFrom(largest));
+        assertThat((long) largest.remaining()).isBetween(HEAP_BYTES / 32 / 4, HEAP_BYTES / 32 / 2);
     }
 
     /** No sort runs once the shards are pulled, so only an index writer can wait for the pool. */

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
+import org.gngtree.core.io.Checksums;
 
 /**
  * The codebooks of consecutive shards of one version. A kept codebook cannot be recomputed from the rows of a later version, so each version
@@ -24,6 +25,18 @@ public record CodebookFile(List<byte[]> entries) {
                 buffer -> entries.forEach(entry -> buffer.putInt(entry.length).put(entry)));
     }
 
+    /** Returns the location of each entry in {@link #toBytes}. */
+    List<Location> listLocations() {
+        List<Location> locations = new ArrayList<>();
+        long position = Byte.BYTES;
+        for (byte[] entry : entries) {
+            position += Integer.BYTES;
+            locations.add(new Location(position, entry.length, Checksums.computeCrc(entry, 0, entry.length)));
+            position += entry.length;
+        }
+        return locations;
+    }
+
     public static CodebookFile fromBytes(byte[] bytes) {
         ByteBuffer buffer = Buffers.wrapVersioned(bytes, "codebook file", VERSION_INITIAL);
         List<byte[]> entries = new ArrayList<>();
@@ -33,4 +46,6 @@ public record CodebookFile(List<byte[]> entries) {
         }
         return new CodebookFile(entries);
     }
+
+    record Location(long position, int length, int checksum) {}
 }

@@ -33,6 +33,7 @@ import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
@@ -70,20 +71,18 @@ public final class CodebookStore {
 
     private final NodeContext node;
     private final SourceFiles files;
+    private final BlobTransfer transfer;
     private final BlobReplicator replicator;
+    private final Memoizer<Blob, List<CodebookFile.Location>> locationsByFile = new Memoizer<>();
 
     public CodebookStore(SourceFiles files, BlobTransfer transfer, BlobReplicator replicator) {
         this.node = files.node();
         this.files = files;
+        this.transfer = transfer;
         this.replicator = replicator;
         node.rpc().registerHandler(STORE, this::storeFile);
         node.rpc().registerHandler(READ, this::readLocalCodebooks);
-        node.rpc()
-                .registerHandler(
-                        READ_ENTRY,
-                        entry -> CodebookFile.fromBytes(transfer.loadBytes(entry.file.withReplicas(List.of())))
-                                .entries()
-                                .get(entry.index));
+        node.rpc().registerHandler(READ_ENTRY, this::readLocalEntry);
     }
 
     /** Starts to store the files that build {@code buildId} inherits from {@code version}. */
@@ -272,6 +271,28 @@ public final class CodebookStore {
             replies.values().forEach(reply -> entriesByName.putAll(reply.entriesByName));
         }
         return entriesByName;
+    }
+
+    /** Only the first entry of a file reads and verifies all of it. */
+    private byte[] readLocalEntry(Entry entry) {
+        Blob file = entry.file.withReplicas(List.of());
+        locationsByFile.removeKeys(other -> BlobNames.getOwnerId(other.name()) != BlobNames.getOwnerId(file.name()));
+        CodebookFile.Location location = locationsByFile
+                .getValue(
+                        file,
+                        () -> CodebookFile.fromBytes(transfer.loadBytes(file)).listLocations())
+                .get(entry.index);
+        byte[] bytes = new byte[location.length()];
+        boolean isRead = Tasks.tryAction(
+                "Reading an entry of " + file.name(),
+                () -> files.store().streamBlob(file.name(), Scheduler.WorkClass.DISK, source -> {
+                    source.readFully(location.position(), ByteBuffer.wrap(bytes));
+                    return true;
+                }));
+        // Reading the whole file reports its damage.
+        return isRead && Checksums.computeCrc(bytes, 0, bytes.length) == location.checksum()
+                ? bytes
+                : CodebookFile.fromBytes(transfer.loadBytes(file)).entries().get(entry.index);
     }
 
     private ReadReply readLocalCodebooks(ReadRequest request) {
