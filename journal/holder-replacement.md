@@ -15,7 +15,7 @@ A scan takes as long as the last one, and at least the estimate. Down holders an
 | `shards` | The time for its running tasks and the export of its queued ones. It must also exceed the elapsed time | Once the median holder has finished |
 | Silence | The time since it last delivered to two callers, or half of that for one. A slow mark drops the 8 s and the second caller | Always |
 
-In the pass this comes to 2.5 times the median holder's duration if that is 6 s, and 3.7 times if it is 3 s. A scan that is due also replaces every holder whose delay exceeds 8 s.
+In the pass this comes to 2.5 times the median holder's duration if that is 6 s, and 3.7 times if it is 3 s. A scan that is due also replaces every holder whose delay beyond that scan exceeds 8 s.
 One scan runs at a time. It ends with the dispatch of its batches in the pass, and afterwards with the replies of half of the workers.
 
 **Thresholds.** Removed: `OUTLIER_FACTOR`, `OUTLIER_MARGIN`, `MIN_RECENT_DURATION`, `MAX_LATE_DELAY`, `LATE_END_RATIO`, `MIN_FINISHED_TASK_COUNT`, `RELIEVED_FRACTION`,

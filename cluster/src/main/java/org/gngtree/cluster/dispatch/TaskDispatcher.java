@@ -302,7 +302,7 @@ public final class TaskDispatcher<R> {
                             && task.spec.isCostlyToMove()
                             && elapsedNanos < SPECULATION.maxDelay().toNanos());
             boolean isLate = isStalled || (isOverdue && !isPostponed);
-            boolean isSlow = stragglers.isSlow(lastWorker);
+            boolean isSlow = stragglers.isSlow(lastWorker) || queues.isReplacedAndExcluded(lastWorker);
             if ((isSlow || (isLate && isAllowed)) && isWorthDuplicating(task, isSlow) && tryStartDuplicate(task)) {
                 duplicateBudget -= isDuplicated ? 0 : 1;
             } else if (isStalled

@@ -198,6 +198,12 @@ final class TaskQueues {
         return availableWorkers;
     }
 
+    /** Returns whether a worker has lost both its input and its queue, as a holder does that is replaced for being slow. */
+    boolean isReplacedAndExcluded(String workerName) {
+        WorkerState worker = getWorker(workerName);
+        return worker.load.isReplaced() && !worker.isAvailable;
+    }
+
     boolean isEmpty() {
         return queuedCount == 0;
     }

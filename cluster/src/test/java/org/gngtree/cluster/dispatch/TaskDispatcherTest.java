@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -163,6 +164,31 @@ class TaskDispatcherTest {
 
         assertThat(results).hasSize(24);
         assertThat(stalledExportCount).hasValue(3);
+    }
+
+    /** Speculation is postponed during the scan that replaces worker 0, whose first task removes it from the sources and the builders. */
+    @Test
+    void runningTasksOfAReplacedHolderAreDuplicatedAtOnce() {
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        Map<Integer, String> results = new TreeMap<>();
+        TaskDispatcher<String> dispatcher = new TaskDispatcher<>(
+                scheduler,
+                () -> new TreeMap<>(isReplaced.get() ? Map.of("worker-1", 2) : Map.of("worker-0", 2, "worker-1", 2)),
+                _ -> false,
+                StragglerMonitor.NONE,
+                /* allowsStealing= */ true,
+                (worker, _) -> {
+                    isReplaced.set(true);
+                    stallOn("worker-0", worker);
+                    return worker;
+                },
+                results::put);
+        dispatcher.protectSources(_ -> !isReplaced.get());
+        dispatcher.postponeSpeculationWhile(() -> true);
+
+        dispatcher.runSpecs(List.of(new TaskSpec(0, 1, "worker-0", null)), () -> {});
+
+        assertThat(results).containsOnly(Map.entry(0, "worker-1"));
     }
 
     private void stallOn(String stalledWorker, String worker) {

@@ -102,12 +102,15 @@ final class ReplacementPolicy {
             // A pause raises the second estimate, and work other than reading distorts the first.
             double nanos = Math.min(steadyNanos, progress.elapsedNanos() + passDelayNanos);
             double delayNanos = passDelayNanos + SHARDS_DURATION_RATIO * (MoveCosts.EXPORT_COST * nanos - usualNanos);
-            if (!progress.hasFinished() && delayNanos > MIN_DELAY.toNanos()) {
+            // A holder can recover before the shards, so the rest of its pass must justify the scan too.
+            boolean justifiesScan = isMeasured
+                    && passDelayNanos > MIN_DELAY.toNanos()
+                    && delayNanos > computeToleranceNanos(usualNanos, MIN_DELAY);
+            // Another holder reads on during that scan, so its replacement saves only what remains afterwards.
+            double gainNanos = delayNanos - Math.min(passDelayNanos, (double) computeCostNanos());
+            if (!progress.hasFinished() && (justifiesScan || gainNanos > MIN_DELAY.toNanos())) {
                 laggards.add(entry.getKey());
-                // A holder can recover before the shards, so the rest of its pass must justify the scan too.
-                isDue |= isMeasured
-                        && passDelayNanos > MIN_DELAY.toNanos()
-                        && delayNanos > computeToleranceNanos(usualNanos, MIN_DELAY);
+                isDue |= justifiesScan;
             }
         }
         // One scan serves all, so it also replaces the holders that would not justify it.

@@ -61,8 +61,8 @@ public final class SourceCall {
     }
 
     /**
-     * Returns the result of the first successful run of the idempotent {@code attempt}, or empty if it has failed or is late, and one of its
-     * row files is replaced. It tries even then, because the caller may have the reply already, and a live holder answers sooner than a scan.
+     * Returns the result of the first successful run of the idempotent {@code attempt}, or empty if it has failed or is long, and one of its
+     * row files is replaced. It tries even then, because the caller may have the reply already, and a live holder sends a few rows sooner than a scan.
      */
     public <R> Optional<R> runAttempts(Supplier<R> attempt) {
         while (true) {
@@ -121,13 +121,13 @@ public final class SourceCall {
         // The leader judges a holder that delivers rows by its progress.
         long delayNanos = deliveryNanoTime == null ? ageNanos : Math.min(nanoTime - deliveryNanoTime, ageNanos);
         boolean hasFailed = lastError != null && (deliveryNanoTime == null || deliveryNanoTime - failureNanoTime < 0);
-        if (hasFailed
-                || isDown
-                || delayNanos > HolderProgress.MIN_OBSERVATION.toNanos()
-                || node.catalogClient().isSlow(worker)) {
-            if (sources.hasLostRowFile(node.getCatalog(), generation, indexes)) {
-                return false;
-            }
+        boolean isImpaired = hasFailed || isDown || node.catalogClient().isSlow(worker);
+        // A long call ends even while it delivers rows, or the scan would not relieve a backlogged holder.
+        if ((isImpaired || ageNanos > HolderProgress.MIN_OBSERVATION.toNanos())
+                && sources.hasLostRowFile(node.getCatalog(), generation, indexes)) {
+            return false;
+        }
+        if (isImpaired || delayNanos > HolderProgress.MIN_OBSERVATION.toNanos()) {
             sources.getReporter()
                     .reportWait(
                             new HolderReport.Wait(worker, sources.isLocalNodeAtFault() ? 0 : delayNanos, hasFailed));

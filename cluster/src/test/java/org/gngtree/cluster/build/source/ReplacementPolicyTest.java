@@ -99,6 +99,18 @@ class ReplacementPolicyTest {
         assertThat(policy.listBackloggedHolders(HOLDERS)).containsExactly("worker-0", "worker-1");
     }
 
+    /** The others would have to serve the rows of each replaced holder. */
+    @Test
+    void scanKeepsAHolderWhosePassEndsDuringIt() {
+        Map<String, HolderProgress> progress = createFinishedPass(HOLDERS.size(), 12);
+        progress.put("worker-0", new HolderProgress(toNanos(12), 30, 80, toNanos(32)));
+        progress.put("worker-1", new HolderProgress(toNanos(12), 44, 80, toNanos(22)));
+
+        policy.recordPassProgress(progress, HOLDERS.size(), Duration.ofSeconds(12));
+
+        assertThat(policy.listBackloggedHolders(HOLDERS)).containsExactly("worker-0");
+    }
+
     @Test
     void passReplacesNoHolderUntilHalfHaveFinished() {
         Map<String, HolderProgress> progress = createFinishedPass(49, 6);
