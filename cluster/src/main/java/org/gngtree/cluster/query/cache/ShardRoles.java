@@ -9,6 +9,7 @@ import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
@@ -134,8 +135,9 @@ public final class ShardRoles {
     /** Returns the latest version that file {@code name} belongs to. */
     private static Optional<Version> findLatestVersion(Catalog catalog, String name) {
         long buildId = BlobNames.getOwnerId(name);
-        return streamLatestVersions(catalog)
-                .filter(version -> version.buildId() == buildId)
-                .findFirst();
+        return Optional.ofNullable(catalog.builds().get(buildId))
+                .map(build -> catalog.datasets().get(build.specification().dataset()))
+                .flatMap(Dataset::findLatestVersion)
+                .filter(version -> version.buildId() == buildId);
     }
 }
