@@ -56,8 +56,8 @@ of the worker's own files. Those files were hard links to one file, which the wo
 - The memory pools could take 7/8 of the heap beside a catalog of any size. Without the uploads the workers survived, with 20 and 24 full collections.
   `CatalogMemory` now charges an estimate, from the numbers of blobs and files, to the pool `catalog`. It charged 1.23 GB on these workers.
 
-**What remains.** The catalog must fit the heap, and no import is refused on that account. The estimate ignores longer names, the fingerprints of open imports
-and the records of removed files. The other pools keep their guarantees, and the shard cache its own part, so a worker with 4 GiB has no slack at this size.
+**What remains.** The catalog must fit the heap. Since [K748](K748-open-imports.md), imports are refused before it does not.
+The other pools keep their guarantees, and the shard cache its own part, so a worker with 4 GiB has no slack at this size.
 A leader that sent its snapshot held 1.8 to 1.9 GB, and full collections of 4 s cost it its term in two of three transfers. The manual gives the size per file, and advises more memory.
 
 **Cost.** The Raft log is purged up to 0.5 s after a snapshot is written. Above 1/32 of the heap, the catalog displaces caches and concurrent requests. No format changes.

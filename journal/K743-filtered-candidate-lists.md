@@ -1,13 +1,27 @@
-# K743: candidate lists with a large `in` filter end workers and coordinators
+# K743: candidate lists with a large `in` filter ended workers and coordinators
 
-**Found by** an independent model tester (stress). Open.
+**Found by** an independent model tester (stress).
 
-**Symptom.** With 1 GiB heaps, 60 clients that sent lists of 3,000 vectors with a filter of 100,000 strings ended nodes with `OutOfMemoryError` within 40 s. With 24 clients no node ended.
+**Symptom.** With 1 GiB heaps, 60 clients that sent lists of 3,000 vectors with a filter of 100,000 strings ended nodes with `OutOfMemoryError` within 40 s.
 
-**Cause.** Only the receiving node charges the filter, once. `CandidateService.tryDelegate` copies its JSON into each of twelve or more batches, and each delegate holds a
-tree of about 8 MB without a reservation. By reading, the sender's copy in each search call, and the decoded filter in `SearchService` and `SearchRelay`, are in no pool either.
+**Cause.** Only the receiving node charged the filter, once. Each of twelve or more delegated batches held a JSON tree of about 8 MB without a reservation.
+The same held for the copy in each call and for the decoded filter of searches, relays, searches of unindexed rows, scans and edits.
 
-**Why it is open.** No fix was attempted. Not delegating large filters would remove the reported copies only. Charging the others would refuse some allowed queries for ever: by calculation,
-100,000 keys of 36 bytes take 256 MB in the calls to 64 workers. The calls must first share one encoded filter, or run a few at a time.
+**Fix.**
 
-**Test.** `RequestReservationTest.copiesOfTheFilterOfACandidateListAreReserved` is expected to fail. It delays the searches, whose messages then have 8 MB against less than 1 MB of reservations.
+- A sender counts the filter once per call in flight (`RequestMemory.holdMessage`). The limit on concurrent calls includes it, so the memory of a request does not grow with the number of workers.
+- A receiver counts a request by its encoded size before it decodes it (`ReplyAdmission.holdRequests`), so a refusal costs no decoding. Scans and edits use the new pool `background_messages`,
+  because they hold a message for long. A delegate also counts the tree.
+- The batches of one list that run at once carry at most 4 MiB of filters. Twelve of them would otherwise refuse each other even on an idle node.
+- Encoding a filter allocates it once, and its digest copies nothing.
+
+**Rejected, without a run.** A binary filter for delegates needs a new message, so it would not help at feature level 1. Not delegating large filters leaves all other copies.
+
+**The body limit.** The allowed 100,000 values of ten characters exceeded the body of 1 MiB. A request that can have a filter may now have 8 MiB, like the keys of `replace_by`.
+The clients keep a batch within 1 MiB unless its filter alone is larger, because release 0.5.0 refuses more.
+
+**Cost.** A list whose filter exceeds 350 KB runs fewer than twelve batches at once, and one above 2 MiB runs them in turn. On a busy machine, the report's script got 7 answers, 480 refusals and 25 timeouts, and its control 6, 144 and 3.
+A worker still decodes an admitted filter on the thread of its connection.
+
+**Tests.** The four tests `copiesOfTheFilterOf...` in `RequestReservationTest`, and `LargestRequestsIT`. The expected failure that they replace was wrong: the simulated network reports a delayed call only when its delay has ended, so it sampled the reservations
+after the calls. They now compare reserved and pending bytes at each call, on both of its ends.

@@ -18,6 +18,8 @@ _MAX_COORDINATE_BYTES = 25
 _MAX_QUERY_OVERHEAD_BYTES = 128
 # The fields that select the version, the revision and the generation.
 _MAX_BATCH_OVERHEAD_BYTES = 512
+# Release 0.5.0 accepts no larger body, so only a large filter makes a batch exceed it.
+_PREFERRED_BODY_BYTES = 1 << 20
 
 _MAX_RESTART_COUNT = 3
 
@@ -43,7 +45,11 @@ def iterate_neighbors(
 ) -> Iterator[Hits]:
     """Yields the answer for each row of `queries`."""
     query_bytes = queries.shape[1] * _MAX_COORDINATE_BYTES + _MAX_QUERY_OVERHEAD_BYTES
-    available_bytes = _limits.MAX_JSON_BODY_BYTES - _MAX_BATCH_OVERHEAD_BYTES - sender.common_byte_count
+    shared_bytes = _MAX_BATCH_OVERHEAD_BYTES + sender.common_byte_count
+    if sender.common_byte_count < _PREFERRED_BODY_BYTES:
+        available_bytes = _PREFERRED_BODY_BYTES - shared_bytes
+    else:
+        available_bytes = min(_PREFERRED_BODY_BYTES, _limits.MAX_JSON_BODY_BYTES - shared_bytes)
     batch_size = min(
         _limits.MAX_BATCH_QUERY_COUNT,
         _limits.MAX_BATCH_NEIGHBOR_COUNT // k,

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 
 /** The local, shared or S3 directory of one export. An implementation is thread-safe. */
 public interface ExportDirectory {
@@ -19,7 +20,12 @@ public interface ExportDirectory {
     List<String> listNames() throws IOException;
 
     /** Returns nothing if the file does not exist. Refuses one above {@link ExportApi#MAX_FILE_BYTES}. */
-    Optional<byte[]> readFile(String name) throws IOException;
+    default Optional<byte[]> readFile(String name) throws IOException {
+        return readFile(name, size -> {});
+    }
+
+    /** The same, but first passes the size to {@code sizeCheck}, which can refuse the file. */
+    Optional<byte[]> readFile(String name, LongConsumer sizeCheck) throws IOException;
 
     /** Creates or replaces a file atomically and durably, with the directory if necessary. */
     default void writeFile(String name, byte[] contents) throws IOException {
@@ -43,7 +49,11 @@ public interface ExportDirectory {
 
     /** Returns a file of a complete export, or throws {@link ErrorCode#INVALID_REQUEST}. */
     default byte[] requireFile(String name) throws IOException {
-        return readFile(name).orElseThrow(() -> createIncompleteError(name));
+        return requireFile(name, size -> {});
+    }
+
+    default byte[] requireFile(String name, LongConsumer sizeCheck) throws IOException {
+        return readFile(name, sizeCheck).orElseThrow(() -> createIncompleteError(name));
     }
 
     /** Throws {@link ErrorCode#INVALID_REQUEST} unless the directory has all {@code names}. */
@@ -77,13 +87,14 @@ public interface ExportDirectory {
         return "." + name + "." + UUID.randomUUID();
     }
 
-    /** Returns {@code size}, or throws if a file {@code name} of that size cannot belong to an export. */
-    static int checkSize(String name, long size) {
+    /** Returns {@code size}, or throws if a file {@code name} of that size cannot belong to an export, or {@code sizeCheck} refuses it. */
+    static int checkSize(String name, long size, LongConsumer sizeCheck) {
         if (size > ExportApi.MAX_FILE_BYTES) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,
                     name + " has " + size + " bytes; the limit is " + ExportApi.MAX_FILE_BYTES);
         }
+        sizeCheck.accept(size);
         return (int) size;
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.gngtree.api.ExportDirectory;
 
@@ -37,12 +38,12 @@ public final class LocalExportDirectory implements ExportDirectory {
     }
 
     @Override
-    public Optional<byte[]> readFile(String name) throws IOException {
+    public Optional<byte[]> readFile(String name, LongConsumer sizeCheck) throws IOException {
         Path file = path.resolve(name);
         if (!Files.isRegularFile(file)) {
             return Optional.empty();
         }
-        ExportDirectory.checkSize(name, Files.size(file));
+        ExportDirectory.checkSize(name, Files.size(file), sizeCheck);
         return Optional.of(Files.readAllBytes(file));
     }
 

@@ -20,7 +20,10 @@ public final class QueryBatches {
     /** Sends a whole print at once, so that each worker scans its codes once for all batches. */
     public static final int DEFAULT_CONCURRENCY = 12;
 
-    private static final int MAX_BODY_BYTES = 1 << 20;
+    private static final int MAX_BODY_BYTES = 8 << 20;
+
+    /** Release 0.5.0 accepts no larger body, so only a large filter makes a batch exceed it. */
+    private static final int PREFERRED_BODY_BYTES = 1 << 20;
 
     /** Upper bounds of the JSON text, with the separators. */
     private static final int MAX_COORDINATE_BYTES = 25;
@@ -42,9 +45,13 @@ public final class QueryBatches {
         }
         QueryRequest shared = first.withVector(null);
         int queryBytes = vector.length * MAX_COORDINATE_BYTES + MAX_QUERY_OVERHEAD_BYTES;
+        int sharedBytes = ApiJson.MAPPER.writeValueAsBytes(shared).length;
+        int availableBytes = sharedBytes < PREFERRED_BODY_BYTES
+                ? PREFERRED_BODY_BYTES - sharedBytes
+                : Math.min(PREFERRED_BODY_BYTES, MAX_BODY_BYTES - sharedBytes);
         int maxCount = Math.min(
                 Math.min(QueryBatchRequest.MAX_QUERY_COUNT, QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k),
-                (MAX_BODY_BYTES - ApiJson.MAPPER.writeValueAsBytes(shared).length) / queryBytes);
+                availableBytes / queryBytes);
         int count = 1;
         while (count < maxCount && start + count < queries.size()) {
             double[] next = queries.get(start + count).vector();

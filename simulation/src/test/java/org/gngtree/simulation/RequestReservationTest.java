@@ -1,6 +1,7 @@
 package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 import static org.gngtree.simulation.DeletionScenario.DIMENSION;
 
@@ -9,76 +10,117 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.CandidatesRequest;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.Filter;
 import org.gngtree.api.GroupBy;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.MemoryBudget;
-import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.NodeFactory;
-import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a request holds without a reservation or a limit ends a node once enough such requests arrive together. */
 class RequestReservationTest {
-    private static final Duration CALL_DELAY = Duration.ofSeconds(1);
+    private static final Duration CALL_DELAY = Duration.ofMillis(100);
+    private static final int MIN_LARGE_MESSAGE_BYTES = 256 << 10;
 
-    private final List<MemoryBudget> budgets = new ArrayList<>();
+    /** Ids and chunk names, which do not grow with the filter. */
+    private static final int MAX_OTHER_FIELD_BYTES = 4 << 10;
+
+    private static final Filter LARGE_FILTER = Filter.createIn(
+            "person",
+            IntStream.range(0, 10_000)
+                    .mapToObj(RequestReservationTest::createKey)
+                    .toList());
+    private static final QueryRequest QUERY =
+            QueryRequest.createKnn(new float[DIMENSION], 1).withFilter(LARGE_FILTER);
+
+    /** By method: the most bytes of pending large calls that a node had not reserved when it sent or received one. */
+    private final Map<String, Long> maxUnreservedBytes = new TreeMap<>();
+
     private final DeletionScenario scenario =
             new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
-                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log);
-                budgets.add(node.getMemoryBudget());
+                CountingTransport transport = new CountingTransport(runtime.transport());
+                ClusterNode node = new ClusterNode(
+                        descriptor,
+                        settings,
+                        new NodeRuntime(
+                                runtime.scheduler(),
+                                transport,
+                                runtime.disk(),
+                                runtime.importSources(),
+                                runtime.identity()),
+                        log);
+                transport.budgets.add(node.getMemoryBudget());
                 node.start();
                 return node.getApi();
             }));
 
     @Test
-    @ExpectedToFail("K743: the copies of a filter in delegated batches and in searches are in no pool")
     void copiesOfTheFilterOfACandidateListAreReserved() {
-        List<String> persons = IntStream.range(0, 10_000)
-                .mapToObj(RequestReservationTest::createKey)
-                .toList();
         CandidatesRequest request = CandidatesRequest.createBuilder(
                         new float[512][DIMENSION], GroupBy.fromColumn("person"))
                 .setK(1)
-                .setFilter(Filter.createIn("person", persons))
+                .setFilter(LARGE_FILTER)
                 .build();
-        scenario.runWithVersion(() -> checkReservation(
-                "query.search",
-                () -> scenario.client.callWithRetries("candidates", api -> api.findCandidates(DATASET, request))));
+        scenario.runWithVersion(() ->
+                checkReservations(api -> api.findCandidates(DATASET, request), "query.search", "candidates.count"));
     }
 
     @Test
-    @ExpectedToFail("K744: the keys of a commit with replace_by and their copies are in no pool")
+    void copiesOfTheFilterOfAQueryAreReserved() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("second.csv", 10, RequestReservationTest::createKey);
+            checkReservations(
+                    api -> api.runQuery(DATASET, QUERY.withIncludeUnindexed(true)), "query.search", "tail.search");
+        });
+    }
+
+    @Test
+    void copiesOfTheFilterOfAScanAreReserved() {
+        scenario.runWithVersion(
+                () -> checkReservations(api -> api.runScan(DATASET, QUERY), "query.scan", "columns.select-rows"));
+    }
+
+    @Test
+    void copiesOfTheFilterOfADeletionAreReserved() {
+        scenario.runWithVersion(() -> checkReservations(
+                api -> api.submitDeletion(DATASET, new DeletionRequest(LARGE_FILTER, null), "key"), "deletion.filter"));
+    }
+
+    @Test
     void keysOfAReplacingCommitAreReserved() {
         scenario.runWithVersion(() -> {
             long firstId = scenario.model.countRows();
             scenario.addRows(10, RequestReservationTest::createKey);
             long importId = scenario.uploadFile("second.csv", firstId, 10, "person");
 
-            checkReservation(
-                    "deletion.filter",
-                    () -> scenario.client.callWithRetries("commit", api -> api.commitImport(importId, 10)));
+            checkReservations(api -> api.commitImport(importId, 10), "deletion.filter");
         });
     }
 
     @Test
-    @ExpectedToFail("K748: nothing limits the total size of the open imports in the catalog")
     void importsAreRefusedBeforeTheirFileNamesExceedTheHeap() {
         long heapBytes = 1 << 20;
-        ClusterSettings settings = ClusterSettings.createDefault(List.of("coordinator-0"), 1, heapBytes);
-        ScriptedCluster scripted = new ScriptedCluster(
-                NodeFactory.PRODUCTION,
-                new ClusterShape(1, 1, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings));
+        ScriptedCluster scripted = createCluster(heapBytes);
         scripted.runUnchecked(() -> {
             int openedCount = 0;
             while (openedCount < 64 && tryOpenImport(scripted, "import-" + openedCount)) {
@@ -96,6 +138,61 @@ class RequestReservationTest {
         });
     }
 
+    @Test
+    void chunksAreRefusedBeforeTheirFileNamesExceedTheHeapAndAcceptedAfterAnAbort() {
+        long heapBytes = 1 << 20;
+        ScriptedCluster scripted = createCluster(heapBytes);
+        scripted.runUnchecked(() -> {
+            long importId = scripted.client
+                    .callWithRetries("begin", api -> api.beginImport("other", new ImportRequest(1, 0), "key"))
+                    .id();
+            IntConsumer uploader = index -> scripted.client.callNode(scripted.cluster.getNode("coordinator-0"), api -> {
+                api.uploadChunk(importId, index, index + "x".repeat(1000), new byte[Float.BYTES]);
+                return true;
+            });
+
+            assertThatThrownBy(() -> IntStream.range(0, 1100).forEach(uploader))
+                    .hasMessageContainingAll("coordinator-0", "import abort");
+            uploader.accept(0);
+            assertThat(tryOpenImport(scripted, "refused")).isFalse();
+            scripted.client.runWithRetries("abort", api -> api.abortImport(importId));
+            assertThat(tryOpenImport(scripted, "accepted")).isTrue();
+        });
+    }
+
+    /** Each task holds 3/8 of the heap, and then needs 1/4 of it in a later pool that is empty. */
+    @Test
+    void waitersThatHoldTheTotalDoNotDeadlock() {
+        long heapBytes = 1L << 30;
+        Scheduler scheduler = scenario.cluster.getClientProcess();
+        MemoryBudget budget = new MemoryBudget(scheduler, heapBytes);
+        Tasks tasks = new Tasks(scheduler);
+        scenario.scripted.runUnchecked(() -> {
+            List<List<MemoryPool>> poolsByTask = List.of(
+                    List.of(MemoryPool.DECODERS, MemoryPool.IMPORTS),
+                    List.of(MemoryPool.BUILD_TASKS, MemoryPool.SORTS));
+
+            List<Boolean> outcomes = tasks.mapParallel(
+                    poolsByTask,
+                    2,
+                    pools -> Tasks.tryAction("Reserving", () -> {
+                        try (var _ = budget.reserveBytes(pools.getFirst(), heapBytes * 3 / 8)) {
+                            tasks.sleep(Duration.ofSeconds(1 + poolsByTask.indexOf(pools)));
+                            budget.reserveBytes(pools.getLast(), heapBytes / 4).close();
+                        }
+                    }));
+
+            assertThat(outcomes).containsExactly(false, true);
+        });
+    }
+
+    private static ScriptedCluster createCluster(long heapBytes) {
+        ClusterSettings settings = ClusterSettings.createDefault(List.of("coordinator-0"), 1, heapBytes);
+        return new ScriptedCluster(
+                NodeFactory.PRODUCTION,
+                new ClusterShape(1, 1, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings));
+    }
+
     /** Opens an import with 32 file names of about 1,000 characters, and returns false if that is refused. */
     private static boolean tryOpenImport(ScriptedCluster scripted, String key) {
         Map<String, String> fingerprints = new TreeMap<>();
@@ -110,47 +207,60 @@ class RequestReservationTest {
         }
     }
 
-    /** Delays the calls of {@code method}, and checks that {@code request} has reserved at least the size of those that are in flight. */
-    private void checkReservation(String method, Runnable request) {
-        AtomicLong sentBytes = new AtomicLong();
-        scenario.cluster.addListener(new ClusterListener() {
-            @Override
-            public void observeMessage(
-                    SimulatedNode source, SimulatedNode target, String sentMethod, boolean reply, int size) {
-                sentBytes.addAndGet(sentMethod.equals(method) && !reply ? size : 0);
-            }
-        });
-        scenario.cluster.getNetwork().delayCalls(_ -> true, method, CALL_DELAY);
-        long idleBytes = sumWorkingBytes();
-
-        var _ = scenario.client.startTask(request);
-        scenario.scripted.convergence.runWithDeadline("call of " + method, () -> {
-            while (sentBytes.get() == 0) {
-                scenario.client.sleep(Duration.ofMillis(1));
-            }
-        });
-        // Other work also reserves memory, but only briefly.
-        long minBytes = Long.MAX_VALUE;
-        for (int sampleIndex = 0; sampleIndex < 10; sampleIndex++) {
-            scenario.client.sleep(CALL_DELAY.dividedBy(20));
-            minBytes = Math.min(minBytes, sumWorkingBytes());
+    /** Delays the calls of {@code methods} so that they overlap, and checks that senders and receivers reserve at least their size. */
+    private void checkReservations(Function<ClusterApi, ?> request, String... methods) {
+        for (String method : methods) {
+            scenario.cluster.getNetwork().delayCalls(_ -> true, method, CALL_DELAY);
         }
+        maxUnreservedBytes.clear();
 
-        assertThat(minBytes - idleBytes)
-                .as("reserved bytes, compared with those of the pending calls of %s", method)
-                .isGreaterThanOrEqualTo(sentBytes.get());
-    }
+        scenario.client.callWithRetries("request", request);
 
-    /** Returns the bytes that all nodes have reserved outside their caches. */
-    private long sumWorkingBytes() {
-        return budgets.stream()
-                .flatMap(budget -> budget.listUsage().stream())
-                .filter(usage -> !usage.poolName().endsWith("_cache"))
-                .mapToLong(MemoryBudget.Usage::reservedBytes)
-                .sum();
+        assertThat(maxUnreservedBytes)
+                .containsKeys(methods)
+                .allSatisfy((method, byteCount) -> assertThat(byteCount)
+                        .as("unreserved bytes at a call of %s", method)
+                        .isNotPositive());
     }
 
     private static String createKey(int index) {
         return "%0200d".formatted(index);
+    }
+
+    /** Compares the large requests that one node is sending or handling with its reservations outside the caches. */
+    private final class CountingTransport implements Transport {
+        private final Transport delegate;
+        private final List<MemoryBudget> budgets = new ArrayList<>();
+        private long pendingBytes;
+
+        CountingTransport(Transport delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> sendRequest(
+                String address, TrafficClass trafficClass, String method, byte[] request) {
+            return countCall(method, request.length, delegate.sendRequest(address, trafficClass, method, request));
+        }
+
+        @Override
+        public void startListening(Handler handler) {
+            delegate.startListening(
+                    (method, request) -> countCall(method, request.length, handler.handleRequest(method, request)));
+        }
+
+        private CompletableFuture<byte[]> countCall(String method, int messageBytes, CompletableFuture<byte[]> call) {
+            if (messageBytes < MIN_LARGE_MESSAGE_BYTES || call.isDone()) {
+                return call;
+            }
+            int byteCount = messageBytes - MAX_OTHER_FIELD_BYTES;
+            pendingBytes += byteCount;
+            long reservedBytes = budgets.getFirst().listUsage().stream()
+                    .filter(usage -> !usage.poolName().endsWith("_cache"))
+                    .mapToLong(MemoryBudget.Usage::reservedBytes)
+                    .sum();
+            maxUnreservedBytes.merge(Rpc.removeDestination(method), pendingBytes - reservedBytes, Math::max);
+            return call.whenComplete((_, _) -> pendingBytes -= byteCount);
+        }
     }
 }

@@ -17,6 +17,8 @@ import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.column.AnswerColumns;
 import org.gngtree.cluster.column.ColumnLookup;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.FilterParser;
+import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.query.receiver.QueryService;
 import org.gngtree.cluster.query.receiver.SnapshotSearch;
 import org.gngtree.cluster.runtime.Deadline;
@@ -38,6 +40,9 @@ public final class CandidateService implements CandidatesApi {
 
     /** Every batch calls most workers, so smaller ones would cost more in calls than they save in routing. */
     private static final int MIN_BATCH_SIZE = 128;
+
+    /** Each batch sends the filter to most workers, so fewer of them run at once if it is large. */
+    private static final long MAX_CONCURRENT_FILTER_BYTES = 4 << 20;
 
     /** These bound the reply of a delegate, which shares a connection with small queries. */
     private static final int MAX_DELEGATED_K = 100;
@@ -85,17 +90,19 @@ public final class CandidateService implements CandidatesApi {
     /** The node that received the request has admitted it. */
     private CandidateList countDelegatedBatch(
             String dataset, CandidatesRequest batch, Snapshot.RowSet rows, Deadline deadline) {
-        CandidateQuery query = CandidateQuery.parseRequest(batch);
-        Snapshot snapshot =
-                queries.takeSnapshot(dataset, query.scope(), deadline).withEndRowId(rows.endRowId());
-        if (!snapshot.describeRows().equals(rows)) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE, "the rows have changed since revision " + batch.minRevision());
-        }
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
+            long filterBytes = FilterParser.estimateHeapBytes(batch.filter());
+            memory.addBytes(filterBytes);
+            CandidateQuery query = CandidateQuery.parseRequest(batch);
+            Snapshot snapshot =
+                    queries.takeSnapshot(dataset, query.scope(), deadline).withEndRowId(rows.endRowId());
+            if (!snapshot.describeRows().equals(rows)) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE, "the rows have changed since revision " + batch.minRevision());
+            }
             Voting voting = startVoting(snapshot, query, deadline, memory);
             countBatch(voting, 0, voting.query.queries(), new BatchRetries(node.scheduler(), deadline, 1));
-            if (memory.getReservedBytes() > MAX_DELEGATED_BYTES) {
+            if (memory.getReservedBytes() - filterBytes > MAX_DELEGATED_BYTES) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the votes exceed " + MAX_DELEGATED_BYTES + " bytes");
             }
             return createList(voting, voting.votes.listGroups());
@@ -107,7 +114,14 @@ public final class CandidateService implements CandidatesApi {
         GroupColumns groupColumns =
                 GroupColumns.resolveColumns(query.groupBy(), snapshot.dataset().getSchema(), snapshot.hasLabels());
 
-        return new Voting(search, query, groupColumns, new VoteCounter(query.includesMatches(), memory), deadline);
+        return new Voting(
+                search,
+                query,
+                groupColumns,
+                new VoteCounter(query.includesMatches(), memory),
+                deadline,
+                memory,
+                FilterParser.estimateMessageBytes(query.scope().filter()));
     }
 
     private CandidateList createList(Voting voting, List<Candidate> candidates) {
@@ -128,7 +142,10 @@ public final class CandidateService implements CandidatesApi {
                 k <= MAX_DELEGATED_K && voting.search.getSnapshot().findBuild().isPresent()
                         ? queries.listFirstHops()
                         : List.of();
-        int concurrency = Math.max(MIN_CONCURRENT_BATCH_COUNT, queries.usesRelays() ? delegates.size() : 0);
+        int concurrency = Math.clamp(
+                MAX_CONCURRENT_FILTER_BYTES / Math.max(1, voting.filterBytes),
+                1,
+                Math.max(MIN_CONCURRENT_BATCH_COUNT, queries.usesRelays() ? delegates.size() : 0));
         int maxBatchSize = Math.min(QueryBatchRequest.MAX_QUERY_COUNT, QueryBatchRequest.MAX_NEIGHBOUR_COUNT / k);
         int batchCount =
                 Math.max(Math.ceilDiv(all.size(), maxBatchSize), Math.min(concurrency, all.size() / MIN_BATCH_SIZE));
@@ -170,12 +187,17 @@ public final class CandidateService implements CandidatesApi {
                 .setMinRevision(snapshot.revision())
                 .setKnownGeneration(snapshot.generation())
                 .build();
+        long messageBytes = voting.filterBytes
+                + ShardQuery.estimateBytes(
+                        end - start, voting.query.queries().getFirst().getDimension());
+        voting.memory.addBytes(messageBytes);
         Optional<CandidateList> reply = delegation
                 .tryDelegate(delegate, dataset, batch, snapshot.describeRows(), voting.deadline)
                 .filter(list -> Objects.equals(list.generation(), snapshot.generation())
                         && Objects.equals(
                                 list.clusterId(),
                                 node.getClusterId(snapshot.catalog()).toString()));
+        voting.memory.removeBytes(messageBytes);
         reply.ifPresent(list -> voting.votes.addGroups(start, list.candidates()));
         return reply.isPresent();
     }
@@ -196,7 +218,13 @@ public final class CandidateService implements CandidatesApi {
         }
     }
 
-    /** What the batches of one request share. */
+    /** What the batches of one request share. {@code filterBytes} is the size of the filter in a message. */
     private record Voting(
-            SnapshotSearch search, CandidateQuery query, GroupColumns columns, VoteCounter votes, Deadline deadline) {}
+            SnapshotSearch search,
+            CandidateQuery query,
+            GroupColumns columns,
+            VoteCounter votes,
+            Deadline deadline,
+            RequestMemory memory,
+            long filterBytes) {}
 }

@@ -12,6 +12,7 @@ import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.RunningRequests;
 import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Deadline;
@@ -34,6 +35,9 @@ final class VoteDelegation {
     /** Only a delegate that does not confirm its call within this time is replaced. */
     private static final HedgePolicy HEDGE = new HedgePolicy(Duration.ofMillis(500), 4, Duration.ofMillis(500));
 
+    /** The message and its decoded vectors. The {@link BatchCounter} counts the tree of the filter. */
+    private static final int REQUEST_COPY_COUNT = 2;
+
     private final NodeContext node;
     private final RunningRequests runningRequests = new RunningRequests();
 
@@ -55,6 +59,7 @@ final class VoteDelegation {
                 }
             }
         });
+        new ReplyAdmission(node.memory(), node.rpc()).holdRequests(COUNT_VOTES, REQUEST_COPY_COUNT);
         node.rpc().registerAsyncHandler(CHECK_PROGRESS, runningRequests::checkProgress);
         node.rpc().registerAsyncHandler(CANCEL, runningRequests::cancelRequest);
     }

@@ -19,9 +19,11 @@ import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.rpc.TrafficMeter;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.attributes.AttributeChecksum;
@@ -52,6 +54,9 @@ public final class ChunkColumnService {
             SelectRequest.class,
             SelectReply.class);
 
+    /** A received filter exists in its message, as bytes, and twice once it is decoded. */
+    public static final int FILTER_COPY_COUNT = 4;
+
     /** Bounds the values that are converted at once, if all strings have the largest size. */
     private static final int MAX_PIECE_BYTES = 2 << 20;
 
@@ -78,6 +83,7 @@ public final class ChunkColumnService {
                     store, edits, request.chunk, RowFilter.fromBytes(request.filter), Scheduler.WorkClass.BACKGROUND);
             return new SelectReply(matches.rows.toByteArray(), matches.ids.toBytes());
         });
+        new ReplyAdmission(node.memory(), node.rpc()).holdRequests(SELECT_ROWS, FILTER_COPY_COUNT);
     }
 
     /** Returns the file whose replicas can filter {@code chunk}. Without a column file, the row file supplies the ids. */
@@ -116,7 +122,10 @@ public final class ChunkColumnService {
             return _ -> passes;
         }
         SelectReply reply;
-        try {
+        // With the copies of the replica, which is mostly this node, so that the calls of a scan do not refuse each
+        // other.
+        try (var _ = node.memory()
+                .reserveBytes(MemoryPool.BACKGROUND_SEARCHES, (2 + FILTER_COPY_COUNT) * filter.countEncodedBytes())) {
             reply = callReplica(getFilteredFileName(chunk), SELECT_ROWS, new SelectRequest(chunk, filter.toBytes()));
         } catch (ApiException error) {
             throw error.getCode() == ErrorCode.NOT_FOUND

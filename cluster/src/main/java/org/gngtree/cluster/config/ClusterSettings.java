@@ -5,6 +5,7 @@ import java.util.List;
 import org.gngtree.api.ImportSession;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.core.gng.TrainingVariant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a node. Only {@code trainingVariant} affects the tree.
@@ -37,6 +38,8 @@ public record ClusterSettings(
 
     /** So many labels of the maximum size fit one request. */
     private static final int MAX_LABELLED_ROW_COUNT = 32_000;
+
+    private static final long MAX_SUBTREE_BYTES = 128 << 20;
 
     /** Creates settings with the training variant of production. */
     public ClusterSettings(
@@ -71,11 +74,20 @@ public record ClusterSettings(
                 initialWorkerCount,
                 memoryBytes,
                 ImportSession.MAX_CHUNK_BYTES,
-                Math.min(128L << 20, (long) (memoryBytes * MemoryPool.SUBTREE_FRACTION)),
+                Math.min(MAX_SUBTREE_BYTES, (long) (memoryBytes * MemoryPool.SUBTREE_FRACTION)),
                 2 << 20,
                 8,
                 Duration.ofMinutes(5),
                 Duration.ofHours(6));
+    }
+
+    /** Returns the heap for which {@link #createDefault} gives {@code maxSubtreeBytes}, or the possible one nearest to {@code expectedBytes}. */
+    public static long inferHeapBytes(@Nullable Long maxSubtreeBytes, long expectedBytes) {
+        if (maxSubtreeBytes == null) {
+            return expectedBytes;
+        }
+        long minBytes = (long) (maxSubtreeBytes / MemoryPool.SUBTREE_FRACTION);
+        return maxSubtreeBytes < MAX_SUBTREE_BYTES ? minBytes : Math.max(minBytes, expectedBytes);
     }
 
     /** Returns the most rows of a chunk, which must still fit one message when the shuffle adds an id and a label to each row. */

@@ -17,8 +17,6 @@ import org.gngtree.core.attributes.RowFilter;
 
 /** Selects the rows that pass a filter. A repeated attempt evaluates it only on the chunks that are new or newly corrected. Not thread-safe. */
 final class FilterSelector implements RowSelector {
-    /** Bounds the ids that this node holds for one deletion. At 2 bytes per scattered id, that is 16 million rows at least. */
-    private static final int MAX_ID_BYTES = 32 << 20;
 
     private final RowMatcher matcher;
     private final Function<Dataset, RowFilter> filterFunction;
@@ -53,15 +51,9 @@ final class FilterSelector implements RowSelector {
                 .flatMap(chunk -> Stream.ofNullable(idsByChunk.get(chunk.blobName()))
                         .map(ids -> new RowMatcher.Selection(chunk, ids)))
                 .toList();
-        long idBytes = selections.stream()
+        RowMatcher.checkIdBytes(selections.stream()
                 .mapToLong(selection -> selection.ids().length)
-                .sum();
-        if (idBytes > MAX_ID_BYTES) {
-            throw new ApiException(
-                    ErrorCode.TOO_MANY_HITS,
-                    "the ids of the matching rows take " + idBytes + " bytes, but one request holds " + MAX_ID_BYTES
-                            + "; divide the filter into several requests");
-        }
+                .sum());
         return selections;
     }
 }

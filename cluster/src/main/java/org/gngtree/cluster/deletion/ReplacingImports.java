@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
@@ -21,6 +22,7 @@ import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.core.attributes.AttributeColumn;
@@ -40,6 +42,12 @@ public final class ReplacingImports {
 
     /** A column file exists as bytes, as columns, and as decoded values. */
     private static final int COLUMN_COPY_COUNT = 3;
+
+    /** The entries of a key in the set of distinct values, and in the one that sorts them. */
+    private static final long WORKING_BYTES_PER_KEY = 144;
+
+    /** Until the condition exists, a key is also a string, and is in an unsorted and a sorted column that grow by doubling. */
+    private static final long WORKING_COPY_COUNT = 7;
 
     private final NodeContext node;
     private final BlobTransfer transfer;
@@ -73,8 +81,13 @@ public final class ReplacingImports {
      * The caller records a refusal that no command has produced. See {@link CommitRequest} for {@code skippedFileIds}.
      */
     public void commitImport(ClientRequest request, ImportCommands.CommitImport commit, Set<Long> skippedFileIds) {
+        RequestMemory.callWithCurrent(node.memory(), memory -> commitImport(request, commit, skippedFileIds, memory));
+    }
+
+    private long commitImport(
+            ClientRequest request, ImportCommands.CommitImport commit, Set<Long> skippedFileIds, RequestMemory memory) {
         Map<List<String>, Optional<RowSelector>> selectorsByFiles = new HashMap<>();
-        committer.repeatAttempt(catalog -> {
+        return committer.repeatAttempt(catalog -> {
             Import source = catalog.requireImport(commit.importId());
             String replaceBy = source.options().replaceBy();
             if (replaceBy == null) {
@@ -89,7 +102,11 @@ public final class ReplacingImports {
                             .computeIfAbsent(
                                     fileNames,
                                     _ -> createSelector(
-                                            catalog, source, resolveColumn(replaceBy, source.getSchema()), fileNames))
+                                            catalog,
+                                            source,
+                                            resolveColumn(replaceBy, source.getSchema()),
+                                            fileNames,
+                                            memory))
                             .map(selector -> committer.findMatches(catalog, source.dataset(), selector))
                             .orElse(List.of());
             EditCommitter.Plan plan = EditCommitter.Plan.createDeletion(matches);
@@ -144,11 +161,22 @@ public final class ReplacingImports {
 
     /** Returns nothing if the files have no key. Neither null nor the empty string is one. */
     private Optional<RowSelector> createSelector(
-            Catalog catalog, Import source, ColumnSelector column, List<String> fileNames) {
+            Catalog catalog, Import source, ColumnSelector column, List<String> fileNames, RequestMemory memory) {
         // The dataset's column has the same type, or the commit is refused.
         source.computeDatasetSchema(catalog);
+        // Commits that only grew key by key would fill the pool together, and all be refused.
+        long rowCount = source.labels().values().stream()
+                .mapToLong(Import.Part::rowCount)
+                .sum();
+        long fileBytes = fileNames.stream()
+                .mapToLong(name -> catalog.requireBlob(name).size())
+                .sum();
+        memory.reserveAhead(
+                estimateWorkingBytes(Math.min(rowCount, MAX_KEY_COUNT), Math.min(fileBytes, MAX_KEY_BYTES)),
+                RequestMemory.MAX_WAIT);
         Set<Object> values = new HashSet<>();
         ColumnBuilder keys = new ColumnBuilder(column.type());
+        AtomicLong workingBytes = new AtomicLong();
         for (String name : fileNames) {
             Blob blob = catalog.requireBlob(name);
             try (var _ = node.memory().reserveBytes(MemoryPool.IMPORTS, COLUMN_COPY_COUNT * blob.size())) {
@@ -166,20 +194,32 @@ public final class ReplacingImports {
                         Object value = stored.getJsonValue(row);
                         if (value != null && !value.equals("") && values.add(value)) {
                             keys.addRow(stored, row);
+                            checkKeys(source, values.size(), keys.countBytes());
+                            long totalBytes = estimateWorkingBytes(values.size(), keys.countBytes());
+                            memory.addBytes(totalBytes - workingBytes.getAndSet(totalBytes));
                         }
                     }
                     return true;
                 });
             }
-            if (values.size() > MAX_KEY_COUNT || keys.countBytes() > MAX_KEY_BYTES) {
-                throw new ApiException(
-                        ErrorCode.REQUEST_TOO_LARGE,
-                        "the replace_by column of import " + source.id() + " exceeds " + MAX_KEY_COUNT
-                                + " distinct values or " + MAX_KEY_BYTES
-                                + " bytes of them; import fewer files at a time");
-            }
         }
         RowFilter filter = new Condition(column, Condition.Operator.IN, keys.buildColumn());
+        memory.removeBytes(workingBytes.get());
+        memory.addBytes(2 * filter.countEncodedBytes());
         return values.isEmpty() ? Optional.empty() : Optional.of(new FilterSelector(committer.matcher, _ -> filter));
+    }
+
+    private static long estimateWorkingBytes(long keyCount, long keyBytes) {
+        return keyCount * WORKING_BYTES_PER_KEY + keyBytes * WORKING_COPY_COUNT;
+    }
+
+    private static void checkKeys(Import source, int keyCount, long keyBytes) {
+        if (keyCount > MAX_KEY_COUNT || keyBytes > MAX_KEY_BYTES) {
+            throw new ApiException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "the replace_by column of import " + source.id() + " exceeds " + MAX_KEY_COUNT
+                            + " distinct values or " + MAX_KEY_BYTES
+                            + " bytes of them; import fewer files at a time");
+        }
     }
 }

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.EditCommands;
@@ -22,10 +24,12 @@ import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ChunkReader;
@@ -56,6 +60,12 @@ final class RowMatcher {
     /** A piece of a column, or a block of rows. */
     private static final int BUFFER_BYTES = 4 << 20;
 
+    /** Bounds the ids that this node holds for one edit. At 2 bytes per scattered id, that is 16 million rows at least. */
+    private static final int MAX_ID_BYTES = 32 << 20;
+
+    /** The ids exist as the selection, as its live rows, as their union, and in a message or the edit file. */
+    private static final int ID_COPY_COUNT = 4;
+
     private final NodeContext node;
     private final BlobStore store;
     private final EditCache edits;
@@ -66,19 +76,55 @@ final class RowMatcher {
         this.edits = edits;
         node.rpc().registerHandler(FILTER, this::filterLocalChunks);
         node.rpc().registerHandler(SUM, this::sumLocalChunks);
+        ReplyAdmission admission = new ReplyAdmission(node.memory(), node.rpc());
+        admission.holdRequests(FILTER, ChunkColumnService.FILTER_COPY_COUNT);
+        admission.holdRequests(SUM, ID_COPY_COUNT);
     }
 
-    /** Returns the encoded {@link IdSet} of the stored rows that pass {@code filter}, by the name of each of {@code chunks} that has one. */
+    /**
+     * Returns the encoded {@link IdSet} of the stored rows that pass {@code filter}, by the name of each of {@code chunks} that has one. The
+     * result, and what an edit derives from it, stays counted in the memory of the current request.
+     */
     Map<String, byte[]> filterChunks(Catalog catalog, List<Chunk> chunks, RowFilter filter) {
+        return RequestMemory.callWithCurrent(node.memory(), memory -> filterChunks(catalog, chunks, filter, memory));
+    }
+
+    private Map<String, byte[]> filterChunks(
+            Catalog catalog, List<Chunk> chunks, RowFilter filter, RequestMemory memory) {
+        long filterBytes = filter.countEncodedBytes();
+        memory.addBytes(filterBytes);
         byte[] encodedFilter = filter.toBytes();
         Map<String, byte[]> idsByChunk = new HashMap<>();
+        AtomicLong idBytes = new AtomicLong();
         this.<Chunk, FilterReply>createScatter(
                         catalog,
                         ChunkColumnService::getFilteredFileName,
-                        (worker, group) ->
-                                node.peers().callNode(worker, FILTER, new FilterRequest(encodedFilter, group)))
-                .streamReplies(chunks, reply -> idsByChunk.putAll(reply.idsByChunk));
+                        (worker, group) -> memory.holdMessage(
+                                filterBytes,
+                                () -> node.tasks()
+                                        .forkTask(() -> node.peers()
+                                                .callNode(worker, FILTER, new FilterRequest(encodedFilter, group)))))
+                .limitConcurrency(memory.computeCallLimit(filterBytes))
+                .streamReplies(chunks, reply -> {
+                    long replyBytes = reply.idsByChunk.values().stream()
+                            .mapToLong(ids -> ids.length)
+                            .sum();
+                    checkIdBytes(idBytes.addAndGet(replyBytes));
+                    memory.addBytes(ID_COPY_COUNT * replyBytes);
+                    idsByChunk.putAll(reply.idsByChunk);
+                });
+        memory.removeBytes(filterBytes);
         return idsByChunk;
+    }
+
+    /** Throws if {@code idBytes}, the size of some encoded ids of one edit, exceeds the limit. */
+    static void checkIdBytes(long idBytes) {
+        if (idBytes > MAX_ID_BYTES) {
+            throw new ApiException(
+                    ErrorCode.TOO_MANY_HITS,
+                    "the ids of the matching rows take at least " + idBytes + " bytes, but one request holds "
+                            + MAX_ID_BYTES + "; divide the filter into several requests");
+        }
     }
 
     /** Returns the live rows among {@code selections}, for each chunk that has one. */
@@ -87,7 +133,8 @@ final class RowMatcher {
         this.<Selection, SumReply>createScatter(
                         catalog,
                         selection -> selection.chunk.blobName(),
-                        (worker, group) -> node.peers().callNode(worker, SUM, new SumRequest(dimension, group)))
+                        (worker, group) -> node.tasks()
+                                .forkTask(() -> node.peers().callNode(worker, SUM, new SumRequest(dimension, group))))
                 .streamReplies(selections, reply -> matches.addAll(reply.matches));
         return matches;
     }
@@ -111,30 +158,36 @@ final class RowMatcher {
     }
 
     private <I, R> Scatter<I, R> createScatter(
-            Catalog catalog, Function<I, String> fileFunction, BiFunction<String, List<I>, R> call) {
+            Catalog catalog, Function<I, String> fileFunction, Scatter.CallStarter<I, R> callStarter) {
         return new Scatter<>(
+                        callStarter,
                         node.scheduler(),
                         HedgePolicy.LARGE_QUERY,
                         item -> node.peers()
                                 .orderByHealth(catalog.requireBlob(fileFunction.apply(item))
-                                        .replicas()),
-                        call)
+                                        .replicas()))
+                .repeatRefusedCalls()
                 .describeItemsWith(item -> "input file " + fileFunction.apply(item));
     }
 
     private FilterReply filterLocalChunks(FilterRequest request) {
         RowFilter filter = RowFilter.fromBytes(request.filter);
         Map<String, byte[]> idsByChunk = new ConcurrentSkipListMap<>();
-        node.tasks().mapParallel(request.chunks, node.scheduler().getCoreCount(), chunk -> {
-            try (var _ = reserveMemory(chunk)) {
-                long[] ids = filterChunk(chunk, filter);
-                if (ids.length > 0) {
-                    idsByChunk.put(chunk.blobName(), IdSet.fromIds(ids).toBytes());
+        try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
+            node.tasks().mapParallel(request.chunks, node.scheduler().getCoreCount(), chunk -> {
+                try (var _ = reserveMemory(chunk)) {
+                    long[] ids = filterChunk(chunk, filter);
+                    if (ids.length > 0) {
+                        byte[] encodedIds = IdSet.fromIds(ids).toBytes();
+                        memory.addBytes(2L * encodedIds.length);
+                        idsByChunk.put(chunk.blobName(), encodedIds);
+                    }
+                    return true;
                 }
-                return true;
-            }
-        });
-        return new FilterReply(idsByChunk);
+            });
+            node.rpc().awaitSendQueues(FILTER.purpose());
+            return new FilterReply(idsByChunk);
+        }
     }
 
     private long[] filterChunk(Chunk chunk, RowFilter filter) {

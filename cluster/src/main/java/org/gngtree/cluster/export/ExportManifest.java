@@ -1,5 +1,6 @@
 package org.gngtree.cluster.export;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -18,9 +19,10 @@ import org.gngtree.api.ImportSession;
 import org.gngtree.api.PartDigests;
 import org.gngtree.cluster.catalog.ExportedFile;
 import org.gngtree.cluster.catalog.ExportedPart;
+import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The JSON file that completes an export. Its first field is the SHA-256 of all bytes after that field's line.
@@ -28,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param exportTag is also in the name of each part
  * @param seed with {@code leafSize}, the parameters of the latest version, if there is one; a restore does not use them
  */
+@JsonIgnoreProperties(ExportManifest.DIGEST_FIELD)
 record ExportManifest(
         int format,
         String exportTag,
@@ -44,9 +47,11 @@ record ExportManifest(
     static final int FORMAT_FILE_STATES = 2;
     static final Pattern DIGEST_PATTERN = Pattern.compile("[0-9a-f]{64}");
 
-    private static final String DIGEST_FIELD = "sha256";
+    static final String DIGEST_FIELD = "sha256";
     private static final int FIRST_LINE_BYTES = createFirstLine("0".repeat(64)).length;
     private static final Pattern PART_NAME = Pattern.compile("part-[0-9a-f-]+\\.parquet");
+
+    private static final int BYTES_PER_RECORD = 64;
 
     /** A build sorts ids of at most 48 bits. */
     private static final long MAX_ROW_ID = (1L << 48) - 1;
@@ -69,6 +74,16 @@ record ExportManifest(
                 .array();
     }
 
+    /** Like {@link #fromBytes}, but first counts the result in {@code memory}. */
+    static ExportManifest parseBytes(byte[] bytes, RequestMemory memory, Scheduler scheduler) {
+        long byteCount = 0;
+        for (byte character : bytes) {
+            byteCount += character == '{' || character == '[' ? BYTES_PER_RECORD : Character.BYTES;
+        }
+        memory.acquireBytes(byteCount);
+        return scheduler.runWork(Scheduler.WorkClass.UPLOAD, () -> fromBytes(bytes));
+    }
+
     /** Throws {@link ErrorCode#INVALID_REQUEST} unless {@code bytes} are an intact manifest that this release can restore. */
     static ExportManifest fromBytes(byte[] bytes) {
         if (bytes.length <= FIRST_LINE_BYTES
@@ -80,13 +95,12 @@ record ExportManifest(
         ExportManifest manifest;
         boolean isConsistent;
         try {
-            ObjectNode tree = (ObjectNode) ApiJson.MAPPER.readTree(bytes);
-            int format = tree.path("format").asInt(0);
+            int format = ApiJson.MAPPER.readValue(bytes, Header.class).format;
             if (format < FORMAT_INITIAL || format > FORMAT_FILE_STATES) {
-                throw createError("has format " + tree.get("format") + ", but this release reads formats "
-                        + FORMAT_INITIAL + " to " + FORMAT_FILE_STATES);
+                throw createError("has format " + format + ", but this release reads formats " + FORMAT_INITIAL + " to "
+                        + FORMAT_FILE_STATES);
             }
-            manifest = ApiJson.MAPPER.treeToValue(tree.without(DIGEST_FIELD), ExportManifest.class);
+            manifest = ApiJson.MAPPER.readValue(bytes, ExportManifest.class);
             isConsistent = manifest.hasRequiredFields() && manifest.hasValidParts() && manifest.hasValidFiles();
         } catch (JacksonException exception) {
             throw createError("is invalid: " + exception.getOriginalMessage());
@@ -195,4 +209,8 @@ record ExportManifest(
     private static ApiException createError(String predicate) {
         return new ApiException(ErrorCode.INVALID_REQUEST, ExportDirectory.MANIFEST_NAME + " " + predicate);
     }
+
+    /** What every format has. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record Header(int format) {}
 }

@@ -123,19 +123,21 @@ public final class ExportService {
         if (catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
             files = ExportSnapshot.addStates(files, edits.createFileStates(current.input()));
         }
-        return new ExportManifest(
-                        ExportManifest.selectFormat(files),
-                        tag,
-                        dataset,
-                        snapshot.pin().revision(),
-                        snapshot.countRows(),
-                        snapshot.pin().nextRowId(),
-                        snapshot.schema(),
-                        build.map(Build.Specification::seed).orElse(null),
-                        build.map(Build.Specification::leafSize).orElse(null),
-                        parts,
-                        files)
-                .toBytes();
+        return RequestMemory.holdResult(
+                new ExportManifest(
+                                ExportManifest.selectFormat(files),
+                                tag,
+                                dataset,
+                                snapshot.pin().revision(),
+                                snapshot.countRows(),
+                                snapshot.pin().nextRowId(),
+                                snapshot.schema(),
+                                build.map(Build.Specification::seed).orElse(null),
+                                build.map(Build.Specification::leafSize).orElse(null),
+                                parts,
+                                files)
+                        .toBytes(),
+                bytes -> bytes.length);
     }
 
     public void endExport(String dataset, long id) {

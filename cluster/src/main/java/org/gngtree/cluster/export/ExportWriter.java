@@ -21,6 +21,7 @@ import org.gngtree.cluster.dispatch.TaskSpec;
 import org.gngtree.cluster.ingest.SourceReader;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
@@ -115,8 +116,10 @@ public final class ExportWriter {
 
     /** Throws if {@code directory} has the manifest of another export. */
     private Optional<ExportManifest> findOwnManifest(Step step, ExportDirectory directory) {
-        Optional<ExportManifest> manifest = sources.runRead(() -> directory.readFile(ExportDirectory.MANIFEST_NAME))
-                .map(ExportManifest::fromBytes);
+        Optional<ExportManifest> manifest = RequestMemory.callWithCurrent(
+                node.memory(),
+                memory -> sources.runRead(() -> directory.readFile(ExportDirectory.MANIFEST_NAME, memory::addBytes))
+                        .map(bytes -> ExportManifest.parseBytes(bytes, memory, node.scheduler())));
         if (manifest.isPresent() && !manifest.get().exportTag().equals(exports.computeTag(step.id))) {
             sources.runRead(() -> directory.checkEmptyExcept(Set.of()));
         }

@@ -26,7 +26,7 @@ import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.ingest.SourceReader;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
-import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.RequestMemory;
 
 /** Creates a dataset from an export, as an import whose chunks keep their ids. Runs on any node. Thread-safe. See journal/export.md. */
 public final class RestoreService {
@@ -45,16 +45,23 @@ public final class RestoreService {
     public RestoreService(NodeContext node, IngestServices ingest) {
         this.node = node;
         this.ingest = ingest;
-        node.rpc().registerHandler(OPEN, this::openFromDirectory);
+        node.rpc()
+                .registerHandler(
+                        OPEN,
+                        open -> RequestMemory.callWithCurrent(
+                                node.memory(), memory -> openFromDirectory(open, memory)));
     }
 
     /** Opens the import of a restore, or describes the one that {@code key} has opened. */
     public RestoreSession beginRestore(String dataset, byte[] manifestBytes, String key, String requestId) {
-        return openImport(
-                dataset,
-                parseManifest(manifestBytes),
-                key,
-                ClientRequest.create(requestId, "restore", dataset, PartDigests.computeDigest(manifestBytes, 0)));
+        return RequestMemory.callWithCurrent(
+                node.memory(),
+                memory -> openImport(
+                        dataset,
+                        ExportManifest.parseBytes(manifestBytes, memory, node.scheduler()),
+                        key,
+                        ClientRequest.create(
+                                requestId, "restore", dataset, PartDigests.computeDigest(manifestBytes, 0))));
     }
 
     public void uploadPart(ClientRequest request, String dataset, long importId, int index, byte[] contents) {
@@ -96,20 +103,18 @@ public final class RestoreService {
         }
     }
 
-    private RestoreSession openFromDirectory(OpenRequest open) {
+    private RestoreSession openFromDirectory(OpenRequest open, RequestMemory memory) {
         SourceReader sources = ingest.sources();
         ExportDirectory directory = sources.openDirectory(open.location);
-        ExportManifest manifest =
-                parseManifest(sources.runRead(() -> directory.requireFile(ExportDirectory.MANIFEST_NAME)));
+        ExportManifest manifest = ExportManifest.parseBytes(
+                sources.runRead(() -> directory.requireFile(ExportDirectory.MANIFEST_NAME, memory::addBytes)),
+                memory,
+                node.scheduler());
         sources.runRead(() -> {
             directory.checkComplete(manifest.listPartNames());
             return true;
         });
         return openImport(open.dataset, manifest, open.key, open.request);
-    }
-
-    private ExportManifest parseManifest(byte[] bytes) {
-        return node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> ExportManifest.fromBytes(bytes));
     }
 
     private RestoreSession openImport(String dataset, ExportManifest manifest, String key, ClientRequest request) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
@@ -48,6 +49,9 @@ public final class PartStore {
 
     /** A part exists as the bytes from S3, as their copy, and as rows and columns. */
     private static final int PART_COPY_COUNT = 3;
+
+    /** Covers the footer, which exceeds the rows of a small part. */
+    private static final int MAX_UNRESERVED_BYTES = 1 << 20;
 
     private final NodeContext node;
     private final UploadService uploads;
@@ -132,9 +136,15 @@ public final class PartStore {
         List<StoredChunk> files = new ArrayList<>();
         Blob rowFile;
         long rowBytes = (long) part.rowCount() * (schema.dimension() * Float.BYTES + Long.BYTES);
-        try (MemoryBudget.Reservation reservation =
-                node.memory().reserveBytes(MemoryPool.IMPORTS, PART_COPY_COUNT * (rowBytes + part.columnBytes()))) {
-            ExportPart decoded = decodePart(part, schema, readPart(request, part));
+        long memoryBytes = PART_COPY_COUNT * (rowBytes + part.columnBytes());
+
+        try (MemoryBudget.Reservation reservation = node.memory().reserveBytes(MemoryPool.IMPORTS, memoryBytes)) {
+            ExportPart decoded = decodePart(part, schema, readPart(request, part, size -> {
+                // Until its digest is checked, the file need not be the one that the manifest describes.
+                if (size > Math.max(memoryBytes, MAX_UNRESERVED_BYTES) && !reservation.tryResize(memoryBytes + size)) {
+                    throw node.memory().recordRefusal(MemoryPool.IMPORTS, size);
+                }
+            }));
             reservation.forceResize(rowBytes
                     + 2 * (decoded.columns() == null ? 0 : decoded.columns().countBytes()));
             ChunkIds ids = encodeIds(part, decoded.rows());
@@ -160,14 +170,15 @@ public final class PartStore {
         return files.toArray(StoredChunk[]::new);
     }
 
-    private byte[] readPart(Request request, ExportedPart part) {
+    private byte[] readPart(Request request, ExportedPart part, LongConsumer sizeCheck) {
         if (request.upload != null) {
+            sizeCheck.accept(request.upload.size());
             ByteBuffer contents = ByteBuffer.allocate(request.upload.size());
             uploads.buffers.pullBytes(request.upload, contents::put);
             return contents.array();
         }
         ExportDirectory directory = sources.openDirectory(Objects.requireNonNull(request.location));
-        return sources.runRead(() -> directory.requireFile(part.name()));
+        return sources.runRead(() -> directory.requireFile(part.name(), sizeCheck));
     }
 
     private ExportPart decodePart(ExportedPart part, DatasetSchema schema, byte[] contents) {

@@ -301,7 +301,7 @@ public final class CatalogClient {
                     replacementNotice.complete(error.getMessage());
                     throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
                 }
-                if (!error.getCode().isRetryable()) {
+                if (!error.getCode().isRetryable() || error.getCode() == ErrorCode.OVERLOADED) {
                     throw error;
                 }
                 recoveryError = error.getCode() == ErrorCode.RECOVERY_REQUIRED ? error : recoveryError;

@@ -1,26 +1,29 @@
 package org.gngtree.cluster.membership;
 
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.CatalogSize;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
 
 /** Charges the estimated heap of a large catalog to {@link MemoryPool#CATALOG}. See journal/K62-catalog-size.md. */
 final class CatalogMemory {
-    private static final long BYTES_PER_BLOB = 240;
-
-    /** Includes a name of 70 characters and a content fingerprint. */
-    private static final long BYTES_PER_INPUT_FILE = 420;
-
-    /** A worker's index of the files on its own disk. */
-    private static final long BYTES_PER_LOCAL_REPLICA = 200;
+    /** A measurement visits each file, so it is not repeated for every command. */
+    static final Duration MEASUREMENT_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeRole role;
     private final Scheduler scheduler;
     private final MemoryBudget.Reservation reservation;
     private final long unchargedBytes;
-    private volatile long chargedBytes;
+
+    /** Null while no thread follows the changes. */
+    private final AtomicReference<@Nullable Catalog> latestCatalog = new AtomicReference<>();
 
     CatalogMemory(NodeRole role, Scheduler scheduler, MemoryBudget memory) {
         this.role = role;
@@ -31,28 +34,19 @@ final class CatalogMemory {
 
     /** Runs under the replica's monitor, so another thread resizes the reservation, which evicts cached indexes. */
     void chargeCatalog(Catalog catalog) {
-        long byteCount = Math.max(0, estimateBytes(catalog) - unchargedBytes);
-        if (byteCount != chargedBytes) {
-            chargedBytes = byteCount;
-            scheduler.startThread(() -> reservation.followSize(() -> chargedBytes));
+        if (latestCatalog.getAndSet(catalog) == null) {
+            scheduler.startThread(this::followChanges);
         }
     }
 
-    private long estimateBytes(Catalog catalog) {
-        long blobCount = catalog.blobs().size();
-        long fileCount = catalog.datasets().values().stream()
-                .mapToLong(dataset -> dataset.input().files().size())
-                .sum();
-        long mergedBytes = catalog.datasets().values().stream()
-                .flatMap(dataset -> dataset.input().files().stream())
-                .mapToLong(file -> file.merged() == null ? 0 : file.merged().countBytes())
-                .sum();
-        long copyBytes = blobCount * BYTES_PER_BLOB + fileCount * BYTES_PER_INPUT_FILE + mergedBytes;
-        if (role == NodeRole.COORDINATOR) {
-            // The state machine holds a second copy.
-            return 2 * copyBytes;
-        }
-        int workerCount = Math.max(catalog.listAcceptingWorkers().size(), Catalog.MAX_REPLICA_COUNT);
-        return copyBytes + blobCount * Catalog.MAX_REPLICA_COUNT / workerCount * BYTES_PER_LOCAL_REPLICA;
+    private void followChanges() {
+        Catalog catalog;
+        do {
+            catalog = Objects.requireNonNull(latestCatalog.get());
+            long byteCount = CatalogSize.measureCatalog(catalog)
+                    .computeNodeBytes(role, catalog.listAcceptingWorkers().size());
+            reservation.forceResize(Math.max(0, byteCount - unchargedBytes));
+            new Tasks(scheduler).sleep(MEASUREMENT_INTERVAL);
+        } while (!latestCatalog.compareAndSet(catalog, null));
     }
 }

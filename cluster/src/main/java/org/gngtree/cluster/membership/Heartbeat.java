@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unlistedBlobs the files of this revision that the node holds although they are placed elsewhere
  * @param unreleasedFileCount the files on its disk, listed or not, that may hold the last copy of a row
  * @param orphans null unless the catalog was ever restored or recovered
+ * @param heapBytes null below feature level 2
  */
 public record Heartbeat(
         String node,
@@ -28,11 +29,50 @@ public record Heartbeat(
         Set<String> failedBlobs,
         Set<String> unlistedBlobs,
         int unreleasedFileCount,
-        @Nullable OrphanReport orphans) {
+        @Nullable OrphanReport orphans,
+        @Nullable Long heapBytes) {
     public static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
 
     /** Limits the leader to about 330 heartbeats per second. See journal/control-plane-scale.md. */
     private static final Duration INTERVAL_PER_MEMBER = Duration.ofMillis(3);
+
+    /** Creates a heartbeat without {@link #heapBytes}. */
+    public Heartbeat(
+            String node,
+            long usableDiskBytes,
+            long volumeId,
+            long reconciledRevision,
+            Set<String> missingBlobs,
+            Set<String> failedBlobs,
+            Set<String> unlistedBlobs,
+            int unreleasedFileCount,
+            @Nullable OrphanReport orphans) {
+        this(
+                node,
+                usableDiskBytes,
+                volumeId,
+                reconciledRevision,
+                missingBlobs,
+                failedBlobs,
+                unlistedBlobs,
+                unreleasedFileCount,
+                orphans,
+                null);
+    }
+
+    Heartbeat withHeapBytes(long byteCount) {
+        return new Heartbeat(
+                node,
+                usableDiskBytes,
+                volumeId,
+                reconciledRevision,
+                missingBlobs,
+                failedBlobs,
+                unlistedBlobs,
+                unreleasedFileCount,
+                orphans,
+                byteCount);
+    }
 
     /** Returns {@link #reconciledRevision}, or -1 if that belongs to another history than {@code catalog}. */
     public long findReconciledRevision(Catalog catalog) {

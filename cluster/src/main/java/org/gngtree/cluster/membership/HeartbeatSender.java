@@ -25,7 +25,11 @@ public final class HeartbeatSender {
     public HeartbeatSender(NodeContext node, FeatureLevels featureLevels, Supplier<Optional<Heartbeat>> heartbeats) {
         this.node = node;
         this.featureLevels = featureLevels;
-        this.heartbeats = heartbeats;
+        this.heartbeats = () -> heartbeats
+                .get()
+                .map(heartbeat -> node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                        ? heartbeat.withHeapBytes(node.settings().memoryBytes())
+                        : heartbeat);
     }
 
     public void start() {

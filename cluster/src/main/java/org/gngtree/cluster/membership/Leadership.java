@@ -51,6 +51,7 @@ public final class Leadership {
     private final UpdateThrottle updateThrottle;
     private final RelayTree relayTree;
     private final SpeedTracker speedTracker;
+    private final CatalogAdmission catalogAdmission;
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
     private final SharedAction commitRecord =
@@ -79,6 +80,7 @@ public final class Leadership {
                 node.scheduler(),
                 node.peers(),
                 () -> Tasks.tryAction("Fetching the slow nodes", node.catalogClient()::readLatest));
+        this.catalogAdmission = new CatalogAdmission(node, this);
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
         this.relayTree = new RelayTree(
@@ -217,6 +219,10 @@ public final class Leadership {
         return member != null && member.descriptor().role() == NodeRole.WORKER
                 ? relayTree.referWorker(member.descriptor(), catalog, update)
                 : null;
+    }
+
+    public CatalogAdmission getCatalogAdmission() {
+        return catalogAdmission;
     }
 
     public SpeedTracker getSpeedTracker() {

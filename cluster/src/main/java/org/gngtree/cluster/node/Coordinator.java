@@ -35,6 +35,7 @@ import org.gngtree.cluster.monitor.ClusterInspector;
 import org.gngtree.cluster.orphan.OrphanReportRecorder;
 import org.gngtree.cluster.query.RevisionAnnouncer;
 import org.gngtree.cluster.repair.InputRepair;
+import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
@@ -61,6 +62,9 @@ final class Coordinator {
             byte[].class);
     private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+
+    /** The file names of an import exist in the message, and as UTF-16 in the request and in the applied command. */
+    private static final int BEGIN_COPY_COUNT = 5;
 
     private final NodeContext node;
     private final ReplicatedLog log;
@@ -107,7 +111,9 @@ final class Coordinator {
         registerLeaderHandler(
                 LeaderMethods.SUBMIT,
                 (leadership, command) -> BuildAdmission.findRefusal(node, leadership, command)
-                        .orElseGet(() -> leadership.appendCommand(command)));
+                        .orElseGet(() -> leadership
+                                .getCatalogAdmission()
+                                .admitCommand(command, () -> leadership.appendCommand(command))));
         registerLeaderHandler(LeaderMethods.REMOVE_NODE, Leadership::removeNode);
         registerLeaderHandler(LeaderMethods.ADD_VOTER, Leadership::addVoter);
         registerLeaderHandler(
@@ -121,7 +127,12 @@ final class Coordinator {
                 UpgradeInspector.DESCRIBE, (leadership, _) -> new UpgradeInspector(node, leadership).describeUpgrade());
         registerLeaderHandler(
                 ImportSupervisor.BEGIN,
-                (_, command) -> Objects.requireNonNull(importSupervisor).beginImport(command));
+                (leadership, begin) -> leadership
+                        .getCatalogAdmission()
+                        .admitCommand(
+                                begin.request().wrapCommand(begin.command()),
+                                () -> Objects.requireNonNull(importSupervisor).beginImport(begin)));
+        new ReplyAdmission(node.memory(), node.rpc()).holdRequests(ImportSupervisor.BEGIN, BEGIN_COPY_COUNT);
         registerLeaderHandler(ImportKeepalive.KEEP_ALIVE, (_, importId) -> {
             Objects.requireNonNull(importSupervisor).recordKeepalive(importId);
             return true;

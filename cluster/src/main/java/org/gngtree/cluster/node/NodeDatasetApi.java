@@ -15,6 +15,7 @@ import org.gngtree.api.ImportedFile;
 import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.CatalogSize;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.DatasetCommands;
@@ -32,6 +33,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.monitor.TreeBrowser;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.storage.LostEdits;
 import org.gngtree.cluster.verify.VersionVerifier;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +147,9 @@ final class NodeDatasetApi implements DatasetApi {
 
     @Override
     public List<ImportedFile> listFiles(String dataset) {
-        return catalogClient.readLatest().requireDataset(dataset).input().describeFiles(edits::listDeletedIds);
+        return RequestMemory.holdResult(
+                catalogClient.readLatest().requireDataset(dataset).input().describeFiles(edits::listDeletedIds),
+                CatalogSize::measureFiles);
     }
 
     @Override

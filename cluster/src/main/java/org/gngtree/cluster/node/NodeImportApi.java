@@ -14,12 +14,14 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.api.OpenImport;
+import org.gngtree.cluster.catalog.CatalogSize;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.RequestCommands;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.jspecify.annotations.Nullable;
 
 /** A node's implementation of {@link ImportApi}. */
@@ -107,6 +109,8 @@ final class NodeImportApi implements ImportApi {
 
     @Override
     public List<FileIdentity> listFileIdentities(String dataset) {
-        return ingest.admission().listIdentities(catalogClient.readLatest().requireDataset(dataset));
+        return RequestMemory.holdResult(
+                ingest.admission().listIdentities(catalogClient.readLatest().requireDataset(dataset)),
+                CatalogSize::measureIdentities);
     }
 }

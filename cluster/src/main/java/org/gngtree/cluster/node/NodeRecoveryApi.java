@@ -13,6 +13,7 @@ import org.gngtree.cluster.catalog.CatalogBackup;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.ClusterAdoption;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 
@@ -37,8 +38,10 @@ final class NodeRecoveryApi implements RecoveryApi {
         Catalog catalog = node.catalogClient().readLatest();
         return Tasks.runWithPermit(
                 backupPermit,
-                () -> node.scheduler()
-                        .runWork(Scheduler.WorkClass.CATALOG, () -> CatalogBackup.encodeCatalog(catalog)));
+                () -> RequestMemory.holdResult(
+                        node.scheduler()
+                                .runWork(Scheduler.WorkClass.CATALOG, () -> CatalogBackup.encodeCatalog(catalog)),
+                        bytes -> bytes.length));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +34,7 @@ public final class FilterParser {
 
     private static final String OPERATOR_NAMES = "eq, in, not_in, gt, gte, lt, lte and exists";
     private static final int MAX_QUOTED_LENGTH = 64;
+    private static final int BYTES_PER_NODE = 80;
 
     private final DatasetSchema schema;
     private int conditionCount;
@@ -59,6 +61,27 @@ public final class FilterParser {
         if (filter != null) {
             new FilterParser(schema).checkNames(filter.json(), "filter", 0);
         }
+    }
+
+    /** Returns an upper bound of the size of {@code filter} in a message, as a JSON tree or in its binary form. */
+    public static long estimateMessageBytes(@Nullable Filter filter) {
+        return filter == null ? 0 : estimateBytes(filter.json(), 1 + Long.BYTES, 1);
+    }
+
+    /** Returns the heap that the tree of {@code filter} takes together with the result of {@link #parseFilter}. */
+    public static long estimateHeapBytes(@Nullable Filter filter) {
+        return filter == null ? 0 : estimateBytes(filter.json(), BYTES_PER_NODE, 4);
+    }
+
+    private static long estimateBytes(JsonNode json, int nodeBytes, int textCopyCount) {
+        long byteCount = nodeBytes;
+        if (json.isString()) {
+            byteCount += (long) textCopyCount * json.stringValue().getBytes(StandardCharsets.UTF_8).length;
+        }
+        for (JsonNode child : json) {
+            byteCount += estimateBytes(child, nodeBytes, textCopyCount);
+        }
+        return byteCount;
     }
 
     /** Returns the new values of an update as one row, by column key. They have the forms of a filter's operands, or are null. */

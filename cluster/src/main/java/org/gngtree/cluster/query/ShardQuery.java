@@ -23,11 +23,12 @@ public record ShardQuery(Query query, double bound, BitSet shards, int replicaIn
     public static long estimateBytes(List<ShardQuery> shardQueries) {
         return shardQueries.isEmpty()
                 ? 0
-                : shardQueries.size()
-                        * (OVERHEAD_BYTES
-                                + 2L
-                                        * Float.BYTES
-                                        * shardQueries.getFirst().query.getDimension());
+                : estimateBytes(
+                        shardQueries.size(), shardQueries.getFirst().query.getDimension());
+    }
+
+    public static long estimateBytes(int queryCount, int dimension) {
+        return queryCount * (OVERHEAD_BYTES + 2L * Float.BYTES * dimension);
     }
 
     public ShardQuery withShards(BitSet newShards) {

@@ -37,13 +37,33 @@ public final class ReplyAdmission {
         return Duration.ofSeconds(purpose == RpcMethod.Purpose.QUERY ? 2 : 10);
     }
 
+    /**
+     * Counts each request of {@code method}, whose handler is registered, from before it is decoded until its reply, or refuses it at once.
+     *
+     * @param copyCount the heap that the handler holds per byte of the request
+     */
+    public void holdRequests(RpcMethod<?, ?> method, int copyCount) {
+        MemoryPool pool = method.purpose() == RpcMethod.Purpose.QUERY
+                ? MemoryPool.QUERY_MESSAGES
+                : MemoryPool.BACKGROUND_MESSAGES;
+        rpc.wrapHandler(
+                method,
+                handler ->
+                        request -> holdMessage(pool, (long) copyCount * request.length, () -> handler.apply(request)));
+    }
+
     /** Counts a received message until the future of {@code handler} completes, or refuses it at once. */
     public <R> CompletableFuture<R> holdMessage(long byteCount, Supplier<CompletableFuture<R>> handler) {
-        MemoryBudget.Reservation reservation = budget.openReservation(MemoryPool.QUERY_MESSAGES);
+        return holdMessage(MemoryPool.QUERY_MESSAGES, byteCount, handler);
+    }
+
+    private <R> CompletableFuture<R> holdMessage(
+            MemoryPool pool, long byteCount, Supplier<CompletableFuture<R>> handler) {
+        MemoryBudget.Reservation reservation = budget.openReservation(pool);
         if (byteCount <= MAX_SMALL_MESSAGE_BYTES) {
             reservation.forceResize(byteCount);
         } else if (!reservation.tryResize(byteCount)) {
-            throw budget.recordRefusal(MemoryPool.QUERY_MESSAGES, byteCount);
+            throw budget.recordRefusal(pool, byteCount);
         }
         return startWithReservation(reservation, CompletableFuture.completedFuture(null), handler);
     }

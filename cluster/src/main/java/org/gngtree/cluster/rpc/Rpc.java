@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.config.NodeDescriptor;
@@ -140,6 +141,11 @@ public final class Rpc {
                 request -> isLong && (isQuery ? isWholeDiskHung : isDiskHung).getAsBoolean()
                         ? createUnreachableReply("its disk hangs")
                         : handler.apply(request));
+    }
+
+    /** Replaces the registered handler of {@code method} by what {@code wrapper} makes of it. */
+    void wrapHandler(RpcMethod<?, ?> method, UnaryOperator<Function<byte[], CompletableFuture<byte[]>>> wrapper) {
+        handlers.put(method.name(), wrapper.apply(Objects.requireNonNull(handlers.get(method.name()))));
     }
 
     private static CompletableFuture<byte[]> createUnreachableReply(String reason) {

@@ -18,8 +18,9 @@ import org.gngtree.api.ErrorCode;
  * Divides the heap of one node among the {@link MemoryPool}s. Code reserves bytes before it allocates them. Thread-safe.
  *
  * <p>A reservation fits if its pool stays within its limit and all pools stay within the total, in which each pool counts
- * with at least its guarantee. The only reservation of a pool that is not a cache always fits, so every kind of work makes
- * progress in any heap.
+ * with at least its guarantee. The only reservation of a pool that is not a cache may exceed both, so every kind of work makes
+ * progress. It then takes what the other pools do not use, and the bytes that they hold together never exceed the total. For that rule, a heap
+ * below the supported 1 GiB counts as 1 GiB. See journal/K960-total-of-reservations.md.
  *
  * <p>The waiters of a pool are served in order, so small reservations cannot starve a large one. Only a reservation that
  * already holds bytes grows ahead of them.
@@ -28,6 +29,9 @@ import org.gngtree.api.ErrorCode;
  * as they grow.
  */
 public final class MemoryBudget {
+    /** The pause between the two checks after which a waiter without a timeout is refused, if only the total excludes it. */
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(15);
+
     private final Scheduler scheduler;
     private final long heapBytes;
     private final Map<MemoryPool, PoolState> pools = new EnumMap<>(MemoryPool.class);
@@ -81,7 +85,19 @@ public final class MemoryBudget {
         long otherBytes = totalReservedBytes - cache.reservedBytes + Math.max(0, manifestBytes);
         long maxTotalBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION) + buildAndSearchBytes;
         long unusedBytes = Math.min(maxTotalBytes, getFractionBytes(heapFraction)) - otherBytes;
-        return Math.clamp(unusedBytes, cache.maxChargedBytes, cache.limitBytes);
+        long ownBytes = Math.clamp(getFreeBytes(MemoryPool.TOTAL_FRACTION), 0, cache.maxChargedBytes);
+        return Math.clamp(unusedBytes, ownBytes, cache.limitBytes);
+    }
+
+    /** Returns what the pools other than the shard cache leave of {@code heapFraction}. */
+    private long getFreeBytes(double heapFraction) {
+        return (long) (getSupportedHeapBytes() * heapFraction)
+                - totalReservedBytes
+                + getState(MemoryPool.SHARD_CACHE).reservedBytes;
+    }
+
+    private long getSupportedHeapBytes() {
+        return Math.max(heapBytes, MemoryPool.FULL_GUARANTEE_HEAP_BYTES);
     }
 
     /** Sets the action that shrinks the shard cache to its capacity. It runs before another pool's growth is used, and must not block. */
@@ -94,14 +110,37 @@ public final class MemoryBudget {
         return new Reservation(getState(pool));
     }
 
-    /** Waits until the bytes are reserved. The caller must respect the order of {@link MemoryPool}. */
+    /**
+     * Waits until the bytes are reserved. The caller must respect the order of {@link MemoryPool}. That order does not cover a wait for the
+     * total, which earlier pools may hold, so a lasting one throws {@link ErrorCode#OVERLOADED}.
+     */
     public Reservation reserveBytes(MemoryPool pool, long byteCount) {
-        return addWaiter(pool, byteCount).grant.join();
+        Waiter waiter = addWaiter(pool, byteCount);
+        boolean wasStalled = false;
+        while (!waiter.grant.isDone() && !new Tasks(scheduler).awaitDone(waiter.grant, STALL_CHECK_INTERVAL)) {
+            boolean isStalled = isWaitingForTotal(waiter);
+            if (wasStalled && isStalled) {
+                refuseWaiter(pool, waiter);
+            }
+            wasStalled = isStalled;
+        }
+        return Tasks.joinUnwrapped(waiter.grant);
+    }
+
+    private synchronized boolean isWaitingForTotal(Waiter waiter) {
+        return waiter.reservation.fitsPool(waiter.byteCount) && !waiter.reservation.fitsTotal(waiter.byteCount);
+    }
+
+    private void refuseWaiter(MemoryPool pool, Waiter waiter) {
+        if (removeWaiter(waiter)) {
+            waiter.grant.completeExceptionally(recordRefusal(pool, waiter.byteCount));
+            admitWaiters().forEach(Waiter::completeGrant);
+        }
     }
 
     /**
      * Throws {@link ErrorCode#REQUEST_TOO_LARGE} if {@code byteCount} bytes, which {@code work} needs, would endanger the node. A pool admits its
-     * only reservation at any size, so work whose size has no other bound calls this first.
+     * only reservation up to the total, so work whose size has no other bound calls this first.
      */
     public void checkAffordable(long byteCount, String work) {
         if (!isAffordable(byteCount)) {
@@ -118,7 +157,7 @@ public final class MemoryBudget {
     }
 
     private long getMaxAffordableBytes() {
-        return Math.max(heapBytes, MemoryPool.FULL_GUARANTEE_HEAP_BYTES) / 2;
+        return (long) (getSupportedHeapBytes() * MemoryPool.MAX_WORK_FRACTION);
     }
 
     /** Like {@link #reserveBytes(MemoryPool, long)}, but throws {@link ErrorCode#OVERLOADED} after {@code timeout}. */
@@ -135,12 +174,7 @@ public final class MemoryBudget {
         if (!waiter.grant.isDone()) {
             CompletableFuture<Void> timer =
                     timeout.isPositive() ? scheduler.startTimer(timeout) : CompletableFuture.completedFuture(null);
-            timer.thenRun(() -> {
-                if (removeWaiter(waiter)) {
-                    waiter.grant.completeExceptionally(recordRefusal(pool, byteCount));
-                    admitWaiters().forEach(Waiter::completeGrant);
-                }
-            });
+            timer.thenRun(() -> refuseWaiter(pool, waiter));
             waiter.grant.thenRun(() -> timer.cancel(false));
         }
         return waiter.grant;
@@ -278,6 +312,27 @@ public final class MemoryBudget {
         }
 
         private boolean fitsLimits(long byteCount) {
+            return fitsPool(byteCount) && fitsTotal(byteCount);
+        }
+
+        /** Returns whether all pools together stay within the total if this reservation has {@code byteCount} bytes. */
+        public boolean fitsTotal(long byteCount) {
+            synchronized (MemoryBudget.this) {
+                long addedBytes = byteCount - heldBytes;
+                boolean isGuaranteedQuery =
+                        state.isPerQuery && state.reservedBytes + addedBytes <= state.guaranteedBytes;
+                return !state.countsTowardsTotal
+                        || addedBytes
+                                <= Math.max(
+                                        0,
+                                        getFreeBytes(
+                                                isGuaranteedQuery
+                                                        ? MemoryPool.QUERY_TOTAL_FRACTION
+                                                        : MemoryPool.TOTAL_FRACTION));
+            }
+        }
+
+        private boolean fitsPool(long byteCount) {
             long otherBytes = state.reservedBytes - heldBytes;
             return (otherBytes == 0 && !state.isCache)
                     || otherBytes + byteCount <= state.unconditionalBytes

@@ -30,6 +30,8 @@ public enum MemoryPool {
 
     /** Query messages from other nodes, until they are answered. Nothing waits for this pool. */
     QUERY_MESSAGES(1.0 / 16, 4),
+    /** The same for scans, edits and the opening of imports, which can hold a message for long. */
+    BACKGROUND_MESSAGES(1.0 / 8, 0),
     /** Hits that a relay or a scanning worker merges for another node. */
     MERGES(1.0 / 8, 4),
     /** Searches and label reads on a worker that need little. */
@@ -60,8 +62,17 @@ public enum MemoryPool {
     /** The limit of the other pools together. The rest is for {@link #MANIFEST_CACHE}, a small catalog, send queues and the collector. */
     public static final double TOTAL_FRACTION = 7.0 / 8;
 
+    /** What the total may reach while the pools of queries are within their guarantees, so that oversized work refuses no small query. */
+    static final double QUERY_TOTAL_FRACTION = 15.0 / 16;
+
     /** The part of the catalog that lies outside {@link #TOTAL_FRACTION}. */
     public static final double UNCHARGED_CATALOG_FRACTION = 1.0 / 32;
+
+    /** One request or task that needs more is refused for good. */
+    static final double MAX_WORK_FRACTION = 1.0 / 2;
+
+    /** The leader refuses the imports that would make the catalog larger. */
+    public static final double MAX_CATALOG_FRACTION = 2.0 / 3;
 
     /** Above this, {@link #MANIFEST_CACHE} counts towards {@link #BORROWING_FRACTION}. */
     static final double UNCHARGED_MANIFEST_FRACTION = 1.0 / 32;

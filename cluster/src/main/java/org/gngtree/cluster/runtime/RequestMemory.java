@@ -2,6 +2,10 @@ package org.gngtree.cluster.runtime;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 
@@ -22,7 +26,12 @@ public final class RequestMemory implements AutoCloseable {
 
     private static final long MAX_BATCH_BYTES = 48 << 20;
 
-    /** A request that is alone in a smaller pool can grow to this size, which covers the largest answer. */
+    /** So many requests with the largest messages can have all their calls in flight at the same time. */
+    private static final int MIN_LARGE_REQUEST_COUNT = 4;
+
+    private static final int MIN_CONCURRENT_CALL_COUNT = 8;
+
+    /** A request that is alone in its pool can grow to this size in any heap, which covers the largest answer. */
     private static final long MAX_OVERSIZED_BYTES = 192 << 20;
 
     /** Covers most requests with one reservation. */
@@ -48,6 +57,22 @@ public final class RequestMemory implements AutoCloseable {
         return CURRENT.isBound() ? Optional.of(CURRENT.get()) : Optional.empty();
     }
 
+    /** Applies {@code action} to the current memory, or to a new one for the duration of the call if the thread has none. */
+    public static <R> R callWithCurrent(MemoryBudget budget, Function<RequestMemory, R> action) {
+        if (CURRENT.isBound()) {
+            return action.apply(CURRENT.get());
+        }
+        try (RequestMemory memory = new RequestMemory(budget, MemoryPool.SMALL_REQUESTS)) {
+            return ScopedValue.where(CURRENT, memory).call(() -> action.apply(memory));
+        }
+    }
+
+    /** Returns {@code result} after counting its size in the current memory, if any, because a client can take long to read it. */
+    public static <R> R holdResult(R result, ToLongFunction<R> sizeFunction) {
+        findCurrent().ifPresent(memory -> memory.acquireBytes(sizeFunction.applyAsLong(result)));
+        return result;
+    }
+
     /** Runs {@code handler}, which calls the cluster's API and sends the result, so that both use this memory. */
     public void runAsCurrent(Runnable handler) {
         ScopedValue.where(CURRENT, this).run(handler);
@@ -62,7 +87,8 @@ public final class RequestMemory implements AutoCloseable {
 
     /**
      * Ensures that {@code byteCount} more bytes can be added, or throws {@link ErrorCode#OVERLOADED}. It waits only if
-     * the request holds nothing in the required pool. Reserving the expected cost first refuses a request before its work.
+     * the request holds nothing in the required pool. Reserving the expected cost first refuses a request before its work,
+     * and one that can never fit with {@link ErrorCode#REQUEST_TOO_LARGE}.
      */
     public void reserveAhead(long byteCount, Duration timeout) {
         if (tryGrow(byteCount, 0)) {
@@ -73,10 +99,17 @@ public final class RequestMemory implements AutoCloseable {
         synchronized (this) {
             newPool = selectPool(byteCount);
             totalBytes = usedBytes + byteCount;
+            if (totalBytes > getMaxBytes()) {
+                throw new ApiException(
+                        ErrorCode.REQUEST_TOO_LARGE,
+                        "the request needs " + totalBytes + " bytes of memory, and this node's limit is "
+                                + getMaxBytes() + "; send less at a time, or give the node a larger heap");
+            }
             if (newPool == pool && reservedBytes > 0) {
                 throw budget.recordRefusal(pool, byteCount);
             }
         }
+
         MemoryBudget.Reservation unused = budget.reserveBytes(newPool, totalBytes, timeout);
         synchronized (this) {
             if (!isClosed && totalBytes > reservedBytes) {
@@ -84,6 +117,24 @@ public final class RequestMemory implements AutoCloseable {
             }
         }
         unused.close();
+    }
+
+    /** Like {@link #addBytes}, but first calls {@link #reserveAhead}. */
+    public void acquireBytes(long byteCount) {
+        reserveAhead(byteCount, MAX_WAIT);
+        addBytes(byteCount);
+    }
+
+    /** Counts {@code byteCount} bytes, like {@link #addBytes}, until the future of {@code sender} completes. */
+    public <R> CompletableFuture<R> holdMessage(long byteCount, Supplier<CompletableFuture<R>> sender) {
+        addBytes(byteCount);
+        return sender.get().whenComplete((_, _) -> removeBytes(byteCount));
+    }
+
+    /** Returns how many calls of {@code callBytes} each may be in flight, so that the messages of a request do not grow with the number of workers. */
+    public int computeCallLimit(long callBytes) {
+        long maxBytes = budget.getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_LARGE_REQUEST_COUNT;
+        return Math.clamp(maxBytes / Math.max(1, callBytes), MIN_CONCURRENT_CALL_COUNT, Integer.MAX_VALUE);
     }
 
     /** Makes bytes that were added available to this request again. */
@@ -128,8 +179,7 @@ public final class RequestMemory implements AutoCloseable {
                 long totalBytes = Math.max(usedBytes + byteCount, MIN_RESERVED_BYTES);
                 MemoryPool newPool = selectPool(byteCount);
                 MemoryBudget.Reservation grown = newPool == pool ? reservation : budget.openReservation(newPool);
-                if (totalBytes > Math.max(budget.getLimitBytes(newPool), MAX_OVERSIZED_BYTES)
-                        || !grown.tryResize(totalBytes)) {
+                if (totalBytes > getMaxBytes() || !grown.tryResize(totalBytes)) {
                     return false;
                 }
                 reservedBytes = totalBytes;
@@ -141,6 +191,10 @@ public final class RequestMemory implements AutoCloseable {
             replaced.close();
         }
         return true;
+    }
+
+    private long getMaxBytes() {
+        return Math.max(budget.getFractionBytes(MemoryPool.MAX_WORK_FRACTION), MAX_OVERSIZED_BYTES);
     }
 
     private MemoryBudget.Reservation replaceReservation(

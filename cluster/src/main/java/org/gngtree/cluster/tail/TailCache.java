@@ -226,10 +226,11 @@ final class TailCache {
         parts.forEach(part -> cached.useNanoTimes.replace(part.run(), cached.useNanoTime));
     }
 
-    /** Evicts the least recently used runs above the limit. */
+    /** Evicts the least recently used runs above the limit of the pool or of all pools. */
     private synchronized void addRuns(CachedSegment cached, List<TailRun> runs) {
         runs.forEach(run -> cached.useNanoTimes.put(run, node.scheduler().getNanoTime()));
-        while (computeMemoryBytes() > node.memory().getLimitBytes(MemoryPool.TAIL_CACHE)) {
+        while (computeMemoryBytes() > node.memory().getLimitBytes(MemoryPool.TAIL_CACHE)
+                || !reservation.fitsTotal(computeMemoryBytes())) {
             TailRun oldest = segments.values().stream()
                     .flatMap(segment -> segment.useNanoTimes.entrySet().stream())
                     .min(Map.Entry.comparingByValue())

@@ -230,12 +230,18 @@ public final class TailSearch {
                     bounds,
                     0,
                     deadline.limitWait(Deadline.MAX_TIMEOUT).toNanos());
+            long requestBytes = filter.length
+                    + request.queries().stream()
+                            .mapToLong(bytes -> bytes.length)
+                            .sum();
             long maxReplyBytes = HitAccumulator.BYTES_PER_HIT
                     * sent.stream().mapToLong(Query::getMaxHitCount).sum();
             SearchCalls calls = new SearchCalls(node, latencies, TailMethods.CHECK_PROGRESS, TailMethods.CANCEL);
             Scatter<Segment, Part> scatter = new Scatter<>(
                     (worker, group) -> calls.startCall(
-                            worker, requestId -> startCall(worker, method, request.withCall(requestId, group))),
+                            worker,
+                            requestId -> memory.holdMessage(
+                                    requestBytes, () -> startCall(worker, method, request.withCall(requestId, group)))),
                     node.scheduler(),
                     method.equals(TailMethods.SEARCH)
                             ? latencies.createHedgePolicy(sent.size())
@@ -250,7 +256,7 @@ public final class TailSearch {
                         .limitConcurrency(Math.clamp(
                                 node.memory().getLimitBytes(MemoryPool.MERGES) / Math.max(1, maxReplyBytes),
                                 1,
-                                Integer.MAX_VALUE))
+                                memory.computeCallLimit(requestBytes)))
                         .abortOn(deadline.getExpiry())
                         .streamReplies(segments, sink);
             } catch (ApiException error) {

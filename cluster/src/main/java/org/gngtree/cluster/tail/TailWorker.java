@@ -35,6 +35,9 @@ public final class TailWorker {
     /** So many of the largest batches can run at the same time. */
     private static final int MIN_CONCURRENT_WAVE_COUNT = 8;
 
+    /** The filter and the queries as bytes, and twice that once they are decoded. */
+    private static final int REQUEST_COPY_COUNT = 3;
+
     private final NodeContext node;
     private final TailCache cache;
     private final ReplyAdmission admission;
@@ -50,13 +53,8 @@ public final class TailWorker {
         for (RpcMethod<Request, Reply> method : List.of(TailMethods.SEARCH, TailMethods.SEARCH_LARGE)) {
             node.rpc()
                     .registerAsyncHandler(
-                            method,
-                            request -> admission.holdMessage(
-                                    request.filter().length
-                                            + request.queries().stream()
-                                                    .mapToLong(bytes -> bytes.length)
-                                                    .sum(),
-                                    () -> node.tasks().forkTask(() -> answerRequest(request, method.purpose()))));
+                            method, request -> node.tasks().forkTask(() -> answerRequest(request, method.purpose())));
+            admission.holdRequests(method, REQUEST_COPY_COUNT);
         }
         node.rpc().registerAsyncHandler(TailMethods.CHECK_PROGRESS, runningRequests::checkProgress);
         node.rpc().registerAsyncHandler(TailMethods.CANCEL, runningRequests::cancelRequest);

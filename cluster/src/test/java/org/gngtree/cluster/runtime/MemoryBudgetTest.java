@@ -121,6 +121,36 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void oversizedReservationsOfAllPoolsStayWithinTheHeapAndLeaveRoomForQueries() {
+        fillShardCache();
+        List<MemoryBudget.Reservation> held = new ArrayList<>();
+        for (long byteCount = HEAP_BYTES / 2; byteCount >= MEBIBYTE; byteCount /= 2) {
+            for (MemoryPool pool : MemoryPool.values()) {
+                if (!pool.isCache() && !pool.isPerQuery()) {
+                    held.add(budget.openReservation(pool));
+                    held.getLast().tryResize(byteCount);
+                }
+            }
+        }
+
+        assertThat(sumUsage(MemoryBudget.Usage::reservedBytes)).isEqualTo(HEAP_BYTES / 8 * 7);
+        budget.reserveBytes(MemoryPool.SMALL_REQUESTS, MEBIBYTE, Duration.ZERO).close();
+        var waiter = budget.startReservation(POOL, MEBIBYTE, LONG_TIMEOUT);
+        assertThat(waiter).isNotDone();
+        held.forEach(MemoryBudget.Reservation::close);
+        assertThat(waiter).isCompleted();
+    }
+
+    @Test
+    void requestAboveHalfTheHeapIsRefusedForGood() {
+        assertThatThrownBy(() -> new RequestMemory(budget, MemoryPool.SMALL_REQUESTS)
+                        .reserveAhead(HEAP_BYTES / 2 + 1, Duration.ZERO))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.REQUEST_TOO_LARGE));
+    }
+
+    @Test
     void longVectorStaysSmallWhileThePoolIsHalfFull() {
         budget.openReservation(MemoryPool.SMALL_REQUESTS)
                 .forceResize(budget.getLimitBytes(MemoryPool.SMALL_REQUESTS) / 2);
@@ -135,7 +165,7 @@ class MemoryBudgetTest {
     @Test
     void releaseInOnePoolAdmitsAWaiterOfAnother() {
         MemoryBudget.Reservation cache = budget.openReservation(MemoryPool.BUILD_CACHE);
-        cache.forceResize(HEAP_BYTES);
+        cache.forceResize(HEAP_BYTES / 2);
         try (var _ = budget.reserveBytes(POOL, 1)) {
             var waiter = budget.startReservation(POOL, limitBytes - 1, LONG_TIMEOUT);
             assertThat(waiter).isNotDone();
@@ -261,13 +291,15 @@ class MemoryBudgetTest {
     /** Each thread nests reservations of up to twice the limit in pool order, on random ones of two nodes. */
     @Test
     void nestedReservationsAcrossNodesFinishAndReleaseEverything() {
-        List<MemoryBudget> budgets = List.of(budget, new MemoryBudget(scheduler, HEAP_BYTES));
+        long heapBytes = HEAP_BYTES / 16;
+        List<MemoryBudget> budgets =
+                List.of(new MemoryBudget(scheduler, heapBytes), new MemoryBudget(scheduler, heapBytes));
         tasks.mapParallel(IntStream.range(0, 2000).boxed().toList(), 32, seed -> {
             Random random = new Random(seed);
             List<MemoryBudget.Reservation> held = new ArrayList<>();
             for (MemoryPool pool : MemoryPool.values()) {
                 if (!pool.isCache() && random.nextInt(3) == 0) {
-                    long byteCount = random.nextLong(2 * budget.getLimitBytes(pool));
+                    long byteCount = random.nextLong(2 * budgets.getFirst().getLimitBytes(pool));
                     held.add(budgets.get(random.nextInt(2)).reserveBytes(pool, byteCount));
                     Thread.yield();
                 }
@@ -275,8 +307,9 @@ class MemoryBudgetTest {
             held.forEach(MemoryBudget.Reservation::close);
             return true;
         });
-        assertThat(sumUsage(MemoryBudget.Usage::reservedBytes)).isZero();
-        assertThat(sumUsage(MemoryBudget.Usage::waiterCount)).isZero();
+        assertThat(budgets)
+                .flatMap(MemoryBudget::listUsage)
+                .allMatch(usage -> usage.reservedBytes() == 0 && usage.waiterCount() == 0);
     }
 
     private Map<String, Long> listReservedBytes() {

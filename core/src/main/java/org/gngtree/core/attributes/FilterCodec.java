@@ -1,9 +1,9 @@
 package org.gngtree.core.attributes;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.gngtree.core.data.Buffers;
 
 /** The binary form of a {@link RowFilter}: a uint8 kind, then a condition's fields, or an int32 count and the operands. */
@@ -15,30 +15,41 @@ final class FilterCodec {
     private FilterCodec() {}
 
     static byte[] encodeFilter(RowFilter filter) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        ByteBuffer buffer = Buffers.wrap(new byte[countBytes(filter)]);
+        visitPieces(filter, buffer::put);
+        return buffer.array();
+    }
+
+    static int countBytes(RowFilter filter) {
+        int[] byteCount = new int[1];
+        visitPieces(filter, piece -> byteCount[0] += piece.length);
+        return byteCount[0];
+    }
+
+    /** Passes the consecutive pieces of the binary form to {@code output}, which must not modify them. */
+    static void visitPieces(RowFilter filter, Consumer<byte[]> output) {
         if (!filter.equals(RowFilter.All.ROWS)) {
             writeFilter(filter, output);
         }
-        return output.toByteArray();
     }
 
     static RowFilter decodeFilter(byte[] bytes) {
         return bytes.length == 0 ? RowFilter.All.ROWS : readFilter(Buffers.wrap(bytes));
     }
 
-    private static void writeFilter(RowFilter filter, ByteArrayOutputStream output) {
+    private static void writeFilter(RowFilter filter, Consumer<byte[]> output) {
         switch (filter) {
             case Condition condition -> {
-                output.write(CONDITION);
-                output.writeBytes(condition.getEncodedFields());
+                output.accept(new byte[] {CONDITION});
+                output.accept(condition.getEncodedFields());
             }
             case RowFilter.All all -> writeOperands(ALL, all.operands(), output);
             case RowFilter.Any any -> writeOperands(ANY, any.operands(), output);
         }
     }
 
-    private static void writeOperands(byte kind, List<RowFilter> operands, ByteArrayOutputStream output) {
-        output.writeBytes(
+    private static void writeOperands(byte kind, List<RowFilter> operands, Consumer<byte[]> output) {
+        output.accept(
                 Buffers.encode(1 + Integer.BYTES, buffer -> buffer.put(kind).putInt(operands.size())));
         operands.forEach(operand -> writeFilter(operand, output));
     }

@@ -69,10 +69,17 @@ public sealed interface RowFilter permits Condition, RowFilter.All, RowFilter.An
         return FilterCodec.encodeFilter(this);
     }
 
+    /** Returns the length of {@link #toBytes}. The filter itself takes about twice that. */
+    default long countEncodedBytes() {
+        return FilterCodec.countBytes(this);
+    }
+
     /** Returns the hexadecimal SHA-256 of {@link #toBytes}. */
     default String computeDigest() {
         try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(toBytes()));
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            FilterCodec.visitPieces(this, digest::update);
+            return HexFormat.of().formatHex(digest.digest());
         } catch (NoSuchAlgorithmException error) {
             throw new AssertionError(error);
         }

@@ -3,6 +3,7 @@ package org.gngtree.formats.storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.gngtree.api.ExportDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +36,10 @@ public final class S3ExportDirectory implements ExportDirectory {
     }
 
     @Override
-    public Optional<byte[]> readFile(String name) throws IOException {
+    public Optional<byte[]> readFile(String name, LongConsumer sizeCheck) throws IOException {
         try {
             S3Object object = client.describeObject(prefix + name);
-            int size = ExportDirectory.checkSize(object.location(), object.size());
+            int size = ExportDirectory.checkSize(object.location(), object.size(), sizeCheck);
             return Optional.of(size == 0 ? new byte[0] : client.readRange(object, 0, size));
         } catch (SourceException.NotFound _) {
             return Optional.empty();

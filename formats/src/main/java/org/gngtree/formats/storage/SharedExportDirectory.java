@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.apache.commons.io.IOUtils;
 import org.gngtree.api.ExportDirectory;
 import org.gngtree.core.io.DurableFiles;
@@ -42,14 +43,14 @@ final class SharedExportDirectory implements ExportDirectory {
     }
 
     @Override
-    public Optional<byte[]> readFile(String name) throws IOException {
+    public Optional<byte[]> readFile(String name, LongConsumer sizeCheck) throws IOException {
         ConfinedPath file = target.resolveName(name);
         try {
             BasicFileAttributes attributes = parent.callWithTimeout(path, file::readAttributes);
             if (!attributes.isRegularFile()) {
                 throw new SourceException.InvalidLocation(path.resolve(name) + ": is not a regular file");
             }
-            ByteBuffer contents = ByteBuffer.allocate(ExportDirectory.checkSize(name, attributes.size()));
+            ByteBuffer contents = ByteBuffer.allocate(ExportDirectory.checkSize(name, attributes.size(), sizeCheck));
             IOUtils.readFully(parent.openChannel(path, file, attributes.size()), contents);
             return Optional.of(contents.array());
         } catch (NoSuchFileException | NotDirectoryException _) {

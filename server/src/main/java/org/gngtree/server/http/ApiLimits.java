@@ -16,6 +16,9 @@ public record ApiLimits(
     /** A box query of dimension 2,048 takes about 100 KB. */
     public static final int MAX_JSON_BYTES = 1 << 20;
 
+    /** For a request that can have a filter. The most values of a filter fit with 80 bytes each. */
+    public static final int MAX_FILTERED_JSON_BYTES = 8 << 20;
+
     /** Concurrent requests for metrics, which must be answered while the other limits are reached. */
     static final int MAX_METRICS_COUNT = 32;
 

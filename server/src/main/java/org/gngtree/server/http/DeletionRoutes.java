@@ -15,7 +15,7 @@ final class DeletionRoutes {
                         "POST /v1/datasets/{name}/deletions",
                         request -> api.submitDeletion(
                                 request.getString("name"),
-                                request.readJson(DeletionRequest.class),
+                                request.readJson(DeletionRequest.class, ApiLimits.MAX_FILTERED_JSON_BYTES),
                                 request.getIdempotencyKey())),
                 Route.createJson(
                                 "GET /v1/datasets/{name}/deletions/{revision}",
@@ -25,7 +25,7 @@ final class DeletionRoutes {
                         "POST /v1/datasets/{name}/updates",
                         request -> api.submitUpdate(
                                 request.getString("name"),
-                                request.readJson(UpdateRequest.class),
+                                request.readJson(UpdateRequest.class, ApiLimits.MAX_FILTERED_JSON_BYTES),
                                 request.getIdempotencyKey())),
                 Route.createJson(
                         "GET /v1/datasets/{name}/updates/{revision}",

@@ -15,8 +15,9 @@ final class QueryRoutes {
         return List.of(
                 Route.createJson(
                                 "POST /v1/datasets/{name}/query",
-                                request ->
-                                        api.runQuery(request.getString("name"), request.readJson(QueryRequest.class)))
+                                request -> api.runQuery(
+                                        request.getString("name"),
+                                        request.readJson(QueryRequest.class, ApiLimits.MAX_FILTERED_JSON_BYTES)))
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(
@@ -24,7 +25,9 @@ final class QueryRoutes {
                                 request -> Map.of(
                                         "answers",
                                         api.runQueryBatch(
-                                                request.getString("name"), request.readJson(QueryBatchRequest.class))))
+                                                request.getString("name"),
+                                                request.readJson(
+                                                        QueryBatchRequest.class, ApiLimits.MAX_FILTERED_JSON_BYTES))))
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(
@@ -40,14 +43,18 @@ final class QueryRoutes {
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(
                                 "POST /v1/datasets/{name}/scan",
-                                request -> api.runScan(request.getString("name"), request.readJson(QueryRequest.class)))
+                                request -> api.runScan(
+                                        request.getString("name"),
+                                        request.readJson(QueryRequest.class, ApiLimits.MAX_FILTERED_JSON_BYTES)))
                         .withoutChanges(),
                 Route.createJson(
                                 "POST /v1/datasets/{name}/scan-batch",
                                 request -> Map.of(
                                         "answers",
                                         api.runScanBatch(
-                                                request.getString("name"), request.readJson(QueryBatchRequest.class))))
+                                                request.getString("name"),
+                                                request.readJson(
+                                                        QueryBatchRequest.class, ApiLimits.MAX_FILTERED_JSON_BYTES))))
                         .withoutChanges());
     }
 }

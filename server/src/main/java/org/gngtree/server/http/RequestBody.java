@@ -139,9 +139,7 @@ final class RequestBody {
     }
 
     private <T> @Nullable T parseJson(byte[] json, Class<T> type) {
-        long parsedBytes = estimateParsedBytes(json);
-        memory.reserveAhead(parsedBytes, RequestMemory.MAX_WAIT);
-        memory.addBytes(parsedBytes);
+        memory.acquireBytes(estimateParsedBytes(json));
         return REQUEST_MAPPER.readValue(isBlank(json) ? EMPTY_OBJECT : json, type);
     }
 

@@ -117,10 +117,11 @@ record VectorBody(byte[] otherFields, float @Nullable [][] vectors) {
     }
 
     private static void checkFieldSize(int byteCount) {
-        if (byteCount > ApiLimits.MAX_JSON_BYTES) {
+        if (byteCount > ApiLimits.MAX_FILTERED_JSON_BYTES) {
             throw new ApiException(
                     ErrorCode.REQUEST_TOO_LARGE,
-                    "the fields other than 'vectors' exceed the limit of " + ApiLimits.MAX_JSON_BYTES + " bytes");
+                    "the fields other than 'vectors' exceed the limit of " + ApiLimits.MAX_FILTERED_JSON_BYTES
+                            + " bytes");
         }
     }
 

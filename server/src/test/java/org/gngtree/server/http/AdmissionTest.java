@@ -67,7 +67,7 @@ class AdmissionTest {
         try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
             MemoryBudget budget = fixture.monitors.memory();
             // With a full cache, uploads have only their guarantee of 64 MiB.
-            budget.openReservation(MemoryPool.BUILD_CACHE).forceResize(ApiFixture.HEAP_BYTES);
+            budget.openReservation(MemoryPool.BUILD_CACHE).forceResize(ApiFixture.HEAP_BYTES / 2);
             holdRequests(fixture, UPLOAD, 4, 1);
             holdRequests(fixture, UPLOAD, ImportSession.MAX_CHUNK_BYTES, 1);
 
@@ -87,7 +87,7 @@ class AdmissionTest {
     @Test
     void refusesOversizedBodies() throws Exception {
         try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
-            BodyPublisher json = createBody(ApiLimits.MAX_JSON_BYTES + 1);
+            BodyPublisher json = createBody(ApiLimits.MAX_FILTERED_JSON_BYTES + 1);
             BodyPublisher chunk = createBody(ImportSession.MAX_CHUNK_BYTES + 1);
             Map<String, List<BodyPublisher>> bodiesByRoute =
                     Map.of(QUERY, List.of(json, removeLength(json)), UPLOAD, List.of(chunk, removeLength(chunk)));

@@ -10,6 +10,7 @@ import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.CancellableOperations;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
@@ -40,6 +41,7 @@ public final class InputScan {
                 return reply;
             }
         });
+        new ReplyAdmission(node.memory(), node.rpc()).holdRequests(SCAN, ChunkColumnService.FILTER_COPY_COUNT);
     }
 
     /** Returns the hits of each query. Ends early if the client of the calling thread's request disconnects. */
@@ -58,7 +60,7 @@ public final class InputScan {
             Request request,
             RequestMemory memory,
             Runnable checkActive) {
-        memory.addBytes(2 * (sumSizes(request.queries()) + request.filter().length));
+
         List<Query> queries = request.queries().stream().map(Query::fromBytes).toList();
         RowFilter filter = RowFilter.fromBytes(request.filter());
         List<HitAccumulator> accumulators =
@@ -117,7 +119,7 @@ public final class InputScan {
         }
     }
 
-    private static long sumSizes(List<byte[]> arrays) {
+    static long sumSizes(List<byte[]> arrays) {
         return arrays.stream().mapToLong(bytes -> bytes.length).sum();
     }
 

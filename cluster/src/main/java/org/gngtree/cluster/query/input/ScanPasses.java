@@ -114,6 +114,7 @@ final class ScanPasses {
     private List<Chunk> runPass(List<Chunk> chunks, List<Integer> queryIndexes, Deadline deadline) {
         List<Query> activeQueries = queryIndexes.stream().map(queries::get).toList();
         List<byte[]> encodedQueries = activeQueries.stream().map(Query::toBytes).toList();
+        long requestBytes = encodedFilter.length + InputScan.sumSizes(encodedQueries);
         long knnHitCount = activeQueries.stream()
                 .filter(Query.Knn.class::isInstance)
                 .mapToLong(Query::getMaxHitCount)
@@ -125,7 +126,11 @@ final class ScanPasses {
                     Request request = new Request(operation.getId(), group, encodedQueries, encodedFilter, (long)
                             (hitsPerRow * countRows(group)));
                     return operation
-                            .startCall(worker, () -> node.peers().startCall(worker, InputScan.SCAN, request))
+                            .startCall(
+                                    worker,
+                                    () -> memory.holdMessage(
+                                            requestBytes,
+                                            () -> node.peers().startCall(worker, InputScan.SCAN, request)))
                             .thenApply(reply -> {
                                 deadline.abortOnFailure(
                                         () -> memory.addBytes(reply.hitCount() * HitAccumulator.BYTES_PER_HIT));
@@ -138,7 +143,8 @@ final class ScanPasses {
                         .orderByHealth(
                                 snapshot.catalog().requireBlob(chunk.blobName()).replicas()));
         List<Chunk> deferredChunks = new ArrayList<>();
-        scatter.limitConcurrency((int) (HIT_BUDGET / Math.max(1, knnHitCount)))
+        scatter.limitConcurrency(
+                        (int) Math.min(HIT_BUDGET / Math.max(1, knnHitCount), memory.computeCallLimit(requestBytes)))
                 .abortOn(CompletableFuture.anyOf(deadline.getExpiry(), operation.getCancellation()))
                 .streamReplies(chunks, reply -> {
                     deferredChunks.addAll(reply.deferredChunks());

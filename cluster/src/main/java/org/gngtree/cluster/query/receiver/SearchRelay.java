@@ -60,7 +60,8 @@ final class SearchRelay {
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES);
                 Deadline deadline = new Deadline(
                         node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
-            memory.addBytes(ShardQuery.estimateBytes(request.shardQueries()));
+            memory.addBytes(ShardQuery.estimateBytes(request.shardQueries())
+                    + 2 * request.filter().countEncodedBytes());
             connectionWarmer.recordUse();
             dispatcher = new ShardQueryDispatcher(
                     node,

@@ -39,7 +39,6 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
-import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.speed.NodeSpeeds;
@@ -53,10 +52,6 @@ import org.gngtree.core.search.SearchResult;
  * that runs shard queries passes parts that cover each shard of each shard query once to its sink. Used by one thread at a time.
  */
 final class ShardQueryDispatcher {
-    /** So many requests with the largest messages can have all their calls in flight at the same time. */
-    private static final int MIN_CONCURRENT_REQUEST_COUNT = 4;
-
-    private static final int MIN_CONCURRENT_CALL_COUNT = 8;
 
     private static final BitSet NO_SHARDS = new BitSet();
 
@@ -183,7 +178,7 @@ final class ShardQueryDispatcher {
                 HedgePolicy.LARGE_QUERY,
                 this::orderReplicas);
         calls.controlCalls(routes.getWorkerLatencies().limitExtraCalls(scatter));
-        scatter.limitConcurrency(computeCallLimit(ShardQuery.estimateBytes(shardQueries)));
+        scatter.limitConcurrency(memory.computeCallLimit(estimateRequestBytes(shardQueries)));
         runStep("large", scatter, listTargets(shardQueries), reply -> reply.parts.forEach(sink));
     }
 
@@ -293,15 +288,13 @@ final class ShardQueryDispatcher {
         isCutOff = () -> calls.areAllPeersSilent() && node.tasks().hasElapsed(startNanoTime, replyTimeout);
         Scatter<I, Reply> scatter = new Scatter<>(callStarter, node.scheduler(), hedgePolicy, nodeFunction)
                 .delayRepeatedHedging()
-                .limitConcurrency(computeCallLimit(ShardQuery.estimateBytes(shardQueries)
+                .limitConcurrency(memory.computeCallLimit(estimateRequestBytes(shardQueries)
                         + SearchMethods.computeMaxHitCount(shardQueries) * HitAccumulator.BYTES_PER_HIT));
         return calls.controlCalls(latencies.limitExtraCalls(scatter));
     }
 
-    /** Keeps the messages of a large batch independent of the number of workers. */
-    private int computeCallLimit(long callBytes) {
-        long maxBytes = node.memory().getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_CONCURRENT_REQUEST_COUNT;
-        return Math.clamp(maxBytes / callBytes, MIN_CONCURRENT_CALL_COUNT, Integer.MAX_VALUE);
+    private long estimateRequestBytes(List<ShardQuery> shardQueries) {
+        return ShardQuery.estimateBytes(shardQueries) + filter.countEncodedBytes();
     }
 
     private <I> void runStep(String name, Scatter<I, Reply> scatter, List<I> items, Consumer<Reply> sink) {
@@ -385,18 +378,17 @@ final class ShardQueryDispatcher {
             }
         }
         callCount++;
-        long requestBytes = ShardQuery.estimateBytes(sentQueries);
-        memory.addBytes(requestBytes);
         long timeoutNanos = deadline.limitWait(Deadline.MAX_TIMEOUT).toNanos();
-        return sender.apply(new SearchRequest(
-                        snapshot,
-                        requestId,
-                        timeoutNanos,
-                        filter,
-                        Math.max(minBatchQueryCount, shardQueries.size()),
-                        sentQueries))
+        return memory.holdMessage(
+                        estimateRequestBytes(sentQueries),
+                        () -> sender.apply(new SearchRequest(
+                                snapshot,
+                                requestId,
+                                timeoutNanos,
+                                filter,
+                                Math.max(minBatchQueryCount, shardQueries.size()),
+                                sentQueries)))
                 .whenComplete((_, error) -> {
-                    memory.removeBytes(requestBytes);
                     if (error != null) {
                         recordError(Tasks.toApiException(error));
                     }

@@ -15,7 +15,6 @@ import org.gngtree.cluster.query.RunningRequests;
 import org.gngtree.cluster.query.SearchMethods;
 import org.gngtree.cluster.query.SearchReply;
 import org.gngtree.cluster.query.SearchRequest;
-import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.query.cache.ShardCache;
 import org.gngtree.cluster.query.cache.ShardRoles;
 import org.gngtree.cluster.query.input.InputScan;
@@ -42,6 +41,9 @@ public final class SearchService {
 
     /** So many of the largest batches can run at the same time. */
     private static final int MIN_CONCURRENT_WAVE_COUNT = 4;
+
+    /** A decoded filter has its operands and their encoding. */
+    private static final int REQUEST_COPY_COUNT = 2;
 
     /** A smaller part of a large batch ends sooner by itself than with a circular scan. */
     private static final int MIN_SHARING_QUERY_COUNT = 8;
@@ -98,10 +100,8 @@ public final class SearchService {
             RpcMethod<SearchRequest, SearchReply> method, ToLongBiFunction<SearchRequest, Query> hitLimit) {
         node.rpc()
                 .registerAsyncHandler(
-                        method,
-                        request -> admission.holdMessage(
-                                ShardQuery.estimateBytes(request.shardQueries()),
-                                () -> startSearch(request, method, query -> hitLimit.applyAsLong(request, query))));
+                        method, request -> startSearch(request, method, query -> hitLimit.applyAsLong(request, query)));
+        admission.holdRequests(method, REQUEST_COPY_COUNT);
     }
 
     private CompletableFuture<SearchReply> startSearch(

@@ -1,0 +1,22 @@
+# K960: the reservations of a node could exceed its heap
+
+**Found by** reading `MemoryBudget`, and shown by the test below. No crash is attributed to it.
+
+**Cause.** The pools shared 7/8 of the heap, but the only reservation of each of 18 pools was admitted at any size, so that all work makes progress. A decoder, a build task and a large request could take 1.3 heaps together.
+The cache of unindexed rows ignored the total, and the shard cache kept 3/16 of the heap whatever the others held.
+
+**Fix.** No admission takes the bytes of all pools above 7/8 of the heap. The pools of queries may continue to 15/16 within their guarantees, so oversized work refuses no small query. The shard cache gives up its own part last,
+and the cache of unindexed rows evicts. A request may now grow to half the heap, and one that announces more gets 413 instead of 503.
+
+The order of the pools does not cover a wait for the total, since the waiter's own earlier pools can hold it. A waiter without a timeout is therefore refused with `overloaded` once only the total has excluded it at two checks 15 s apart.
+
+| Option | Why not |
+|---|---|
+| Limits that sum to one heap | The largest allowed request of most pools would never fit 1 GiB |
+| One oversized reservation per node | A task needs several in turn, and would wait for itself |
+| Refuse at once | A build task would fail beside a request that ends a second later |
+
+**Limits.** A heap below the supported 1 GiB counts as 1 GiB here, because the fixed buffers must fit the simulation's heaps of a few kilobytes. Some code still sets a reservation to a size that it has already allocated: messages up to 64 KiB,
+a decoded chunk or manifest that exceeds its estimate, and the catalog. The buffers of [K20](K20-builder-memory.md) lie in the last 1/16.
+
+**Tests.** `MemoryBudgetTest.oversizedReservationsOfAllPoolsStayWithinTheHeapAndLeaveRoomForQueries` and `requestAboveHalfTheHeapIsRefusedForGood`, and `RequestReservationTest.waitersThatHoldTheTotalDoNotDeadlock`.
