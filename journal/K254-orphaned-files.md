@@ -47,7 +47,6 @@ A node now also remembers which marked files the new history has listed.
 
 ## Limits
 
-- Orphaned files are neither scrubbed nor repaired.
 - A file that the new history writes before a node's first pass, about a second, and never commits, becomes an orphan too. Edit files above the id floor are
   exempt. An independent run under load found that such a file counted as a lost deletion, which no decision covered, so its dataset answered nothing for good.
 - Coordinators that lose commits without any node noticing change no history id, so nothing is marked.
@@ -75,5 +74,5 @@ To get the rows back with their ids and versions, restore a catalog that lists t
 | What no file records | Its dataset, and whether its import was complete or acknowledged. Compare `row_count` with your source. |
 | Incomplete exports | `missing_indexes` names the gaps among the chunks. `unmatched_files` names the labels that fit no single chunk, which go to the subdirectory `unmatched`. Two lost imports can share an id. |
 | `unreachable_nodes` | Their files are neither listed nor purged. Repeat the command when they run. |
-| Replicas | Repair and scrubbing omit orphaned files, so export them soon. A drain copies them to other workers. |
+| Replicas | They are [scrubbed and repaired](K600-orphan-repair.md). A drain copies them to other workers. |
 | `node remove` | Gets 409 for a worker that has orphaned files and was not drained, or that has not run since the recovery. `--abandon-orphaned-files` overrides that. |

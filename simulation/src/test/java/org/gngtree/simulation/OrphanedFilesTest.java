@@ -22,9 +22,12 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes adopt a forced recovery of an old log, as from a test restore, and keep the files of the lost commands. */
 class OrphanedFilesTest {
@@ -151,15 +154,7 @@ class OrphanedFilesTest {
             Runnable restoreOldLog = scripted.cluster.backUpLog();
             generateDataset("lost");
             Set<String> lostFiles = listInputFiles();
-            restartNodes(() -> {
-                restoreOldLog.run();
-                // Without this evidence, the nodes follow the old log.
-                scripted.cluster.getNodes().stream()
-                        .map(node -> node.getMachine().getDisk())
-                        .forEach(disk -> List.copyOf(disk.getFiles().keySet()).stream()
-                                .filter(HistoryMarker::isMarkerName)
-                                .forEach(disk::destroyFile));
-            });
+            restoreWithoutEvidence(restoreOldLog);
             long importId = uploadChunk();
             scripted.client.callWithRetries("commit", api -> api.commitImport(importId, 1));
 
@@ -231,6 +226,99 @@ class OrphanedFilesTest {
                 assertThat(Collections.frequency(remainingCopies, name)).isBetween(minCount, count);
             });
         });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CHUNK", "LABELS"})
+    void damagedOrphanedCopiesAreFoundAndReplaced(BlobKind kind) {
+        scripted.runUnchecked(() -> {
+            forceRecovery(backUpLogAndImport());
+            OrphanedFile file = findOrphan(kind);
+            List<OrphanedRows.Row> expectedRows = readRows(file);
+
+            for (String holder : file.nodes().subList(0, 2)) {
+                scripted.cluster
+                        .getNode(holder)
+                        .getMachine()
+                        .getDisk()
+                        .getFiles()
+                        .get(file.name())
+                        .invertByte((int) file.byteCount() / 2);
+            }
+
+            awaitIntactCopies(file.name());
+            assertThat(findOrphan(kind)).isEqualTo(file);
+            assertThat(readRows(file)).usingRecursiveComparison().isEqualTo(expectedRows);
+        });
+    }
+
+    @Test
+    void orphanedFilesSurviveTheSuccessiveLossOfAllTheirHolders() {
+        scripted.runUnchecked(() -> {
+            forceRecovery(backUpLogAndImport());
+            OrphanedFile file = findOrphan(BlobKind.CHUNK);
+            List<OrphanedRows.Row> expectedRows = readRows(file);
+
+            for (String holder : file.nodes()) {
+                awaitIntactCopies(file.name());
+                Machine machine = scripted.cluster.getNode(holder).getMachine();
+                machine.cutPower();
+                machine.getDisk().destroyFile(file.name());
+            }
+
+            assertThat(readRows(findOrphan(BlobKind.CHUNK)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(expectedRows);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K600: if no node has recorded a lost commit, its files equal those of an import that was never committed")
+    void filesOfAnUnnoticedLostCommitSurviveTheAbortOfTheirImport() {
+        scripted.runUnchecked(() -> {
+            long importId = uploadChunk();
+            Set<String> inputFiles = listInputFiles();
+            Runnable restoreOldLog = scripted.cluster.backUpLog();
+            scripted.client.callWithRetries("commit", api -> api.commitImport(importId, 1));
+            restoreWithoutEvidence(restoreOldLog);
+
+            scripted.client.runWithRetries("abort", api -> api.abortImport(importId));
+
+            scripted.client.sleep(COLLECTION_TIME);
+            assertThat(listInputFiles()).isEqualTo(inputFiles);
+        });
+    }
+
+    private void restoreWithoutEvidence(Runnable restoreOldLog) {
+        restartNodes(() -> {
+            restoreOldLog.run();
+            // Without this evidence, the nodes follow the old log.
+            scripted.cluster.getNodes().stream()
+                    .map(node -> node.getMachine().getDisk())
+                    .forEach(disk -> List.copyOf(disk.getFiles().keySet()).stream()
+                            .filter(HistoryMarker::isMarkerName)
+                            .forEach(disk::destroyFile));
+        });
+    }
+
+    private OrphanedFile findOrphan(BlobKind kind) {
+        return listOrphans().files().stream()
+                .filter(file -> kind.matchesName(file.name()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void awaitIntactCopies(String name) {
+        scripted.convergence.waitUntilResolved(
+                "orphan-is-repaired",
+                () -> scripted.cluster
+                                        .listNodes(node ->
+                                                node.getMachine().getDisk().hasIntactFile(name))
+                                        .size()
+                                < 3
+                        ? name + " lacks a copy"
+                        : null);
     }
 
     private Runnable backUpLogAndImport() {

@@ -39,6 +39,7 @@ import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.monitor.QueryStatisticsCollector;
 import org.gngtree.cluster.monitor.TreeBrowser;
 import org.gngtree.cluster.orphan.OrphanDrainer;
+import org.gngtree.cluster.orphan.OrphanRepair;
 import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
@@ -84,7 +85,9 @@ public final class ClusterNode {
     private final BlobStore store;
     private final DiskProbe diskProbe;
     private final ReplicaReconciler reconciler;
+    private final OrphanService orphanService;
     private final OrphanDrainer orphanDrainer;
+    private final OrphanRepair orphanRepair;
     private final RevocationTracker revocationTracker;
     private final ReadLease readLease;
     private final CatalogReader catalogReader;
@@ -133,8 +136,9 @@ public final class ClusterNode {
         ShardCache shards = new ShardCache(node, store, shardRoles, rows::createCodeFile);
         diskProbe = new DiskProbe(node.tasks(), store, disk);
         OrphanedFiles orphans = new OrphanedFiles(disk, runtime.scheduler(), store);
-        OrphanService orphanService = new OrphanService(node, store, orphans);
+        orphanService = new OrphanService(node, store, orphans);
         orphanDrainer = new OrphanDrainer(node, store, transfer, replicator, orphans, orphanService);
+        orphanRepair = new OrphanRepair(node, replicator, orphans, orphanService, orphanDrainer);
         Conversions conversions = new ShardConversions();
         reconciler = new ReplicaReconciler(
                 node, store, transfer, manifests, diskProbe, orphans, conversions, new DeletedDatasetEdits(store));
@@ -239,8 +243,9 @@ public final class ClusterNode {
                 WorkerStartup.startSteps(
                         node, versionLoader::preloadLatestVersions, rowPreloader::preloadRows, rowMaintenance, warmUp);
             }
-            reconciler.start();
+            reconciler.start(orphanService::checkFile);
             orphanDrainer.start();
+            orphanRepair.start();
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);
             // A worker with a hung or unreadable disk counts as down: builds avoid it, and its replicas are recreated.
             new HeartbeatSender(

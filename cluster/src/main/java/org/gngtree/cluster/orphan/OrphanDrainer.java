@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
@@ -76,14 +75,20 @@ public final class OrphanDrainer {
         orphans.setCopiedNames(copiedNames);
     }
 
-    private void copyFile(Catalog catalog, String name, Map<String, OrphanService.NodeFiles> filesByWorker) {
+    /** Returns the workers with an intact copy of the local file {@code name}, in the order of {@code filesByWorker}. */
+    List<String> listHolders(String name, Map<String, OrphanService.NodeFiles> filesByWorker) {
         boolean isTentative = store.getTentativeEdits().isTentative(name);
         // This worker may be the only one that has seen the commit of an edit file.
-        List<String> holders = filesByWorker.entrySet().stream()
+        return filesByWorker.entrySet().stream()
                 .filter(entry -> entry.getValue().sizes().getOrDefault(name, 0L) > 0
                         && (isTentative || !entry.getValue().isTentative(name)))
                 .map(Map.Entry::getKey)
-                .collect(Collectors.toCollection(ArrayList::new));
+                .toList();
+    }
+
+    /** Adds the copies of the local file {@code name} that the workers in {@code filesByWorker} lack, or throws. */
+    void copyFile(Catalog catalog, String name, Map<String, OrphanService.NodeFiles> filesByWorker) {
+        List<String> holders = new ArrayList<>(listHolders(name, filesByWorker));
         Placement placement = replicator.getPlacement(catalog);
         boolean isIrreplaceable = BlobKind.fromName(name).getReplication() == BlobKind.Replication.IRREPLACEABLE;
         Set<String> candidates = new HashSet<>(filesByWorker.keySet());
@@ -92,15 +97,22 @@ public final class OrphanDrainer {
                     .chooseTarget(holders, BlobNames.getIndex(name), candidates::contains)
                     .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "no further worker accepts " + name));
             candidates.remove(target);
-            CopyRequest request = new CopyRequest(
-                    catalog.findHistoryId(),
-                    store.describeFile(name).withReplicas(List.of(node.getName())),
-                    catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? isTentative : null);
-            if (Tasks.tryAction(
-                    "Copying " + name + " to " + target, () -> node.peers().callNode(target, COPY, request))) {
+            if (trySendCopy(catalog, name, target)) {
                 holders.add(target);
             }
         }
+    }
+
+    /** Returns whether {@code target} has stored the local file {@code name}, which replaces a damaged copy. */
+    boolean trySendCopy(Catalog catalog, String name, String target) {
+        CopyRequest request = new CopyRequest(
+                catalog.findHistoryId(),
+                store.describeFile(name).withReplicas(List.of(node.getName())),
+                catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                        ? store.getTentativeEdits().isTentative(name)
+                        : null);
+        return Tasks.tryAction(
+                "Copying " + name + " to " + target, () -> node.peers().callNode(target, COPY, request));
     }
 
     private boolean fetchCopy(CopyRequest request) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.orphan;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OrphanedRows;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.core.attributes.ColumnFile;
 import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.data.ByteSource;
@@ -36,6 +38,22 @@ final class OrphanReader {
             case ROWS -> readRowFile(source, name, firstRow);
             case EDIT, INDEX, CELLS, CODEBOOKS, SHARD, MANIFEST, CHECKPOINT -> throw createRefusal(name);
         };
+    }
+
+    /** Reads all of a chunk, a column file or an edit file. */
+    static void checkContents(ByteSource source, String name) throws IOException {
+        if (BlobKind.EDIT.matchesName(name)) {
+            ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(source.getSize()));
+            source.readFully(0, contents);
+            new EditFile(name, contents.array()).decodeSections();
+            return;
+        }
+        int firstRow = 0;
+        OrphanedRows page;
+        do {
+            page = readRows(source, name, firstRow);
+            firstRow += page.rows().size();
+        } while (firstRow < page.rowCount());
     }
 
     /** A row that a partial chunk lacks has no vector. */

@@ -93,6 +93,14 @@ public final class OrphanService implements OrphanApi {
         return listOrphanedFiles();
     }
 
+    /** Rereads the irreplaceable file {@code name} of this node. Throws, and marks the file as damaged, if a block fails its checksum. */
+    public void checkFile(String name) {
+        store.streamBlob(name, Scheduler.WorkClass.SCRUB, source -> {
+            OrphanReader.checkContents(source, name);
+            return true;
+        });
+    }
+
     /** Returns the files of those of {@code nodeNames} that reply. */
     SortedMap<String, NodeFiles> collectFiles(Catalog catalog, Collection<String> nodeNames) {
         return callNodes(nodeNames, LIST, catalog.findHistoryId());
@@ -126,13 +134,14 @@ public final class OrphanService implements OrphanApi {
         Catalog catalog = node.getCatalog();
         checkHistory(catalog, historyId);
         SortedMap<String, Long> sizes = orphans.listSizes();
-        return new NodeFiles(
-                sizes,
-                catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
-                        ? null
-                        : sizes.keySet().stream()
+        return catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
+                ? new NodeFiles(sizes, null, null)
+                : new NodeFiles(
+                        sizes,
+                        sizes.keySet().stream()
                                 .filter(store.getTentativeEdits()::isTentative)
-                                .toList());
+                                .toList(),
+                        orphans.listPurgedOwnerIds());
     }
 
     private OrphanedRows readLocalRows(ReadRequest request) {
@@ -175,9 +184,16 @@ public final class OrphanService implements OrphanApi {
      * See {@link OrphanedFiles#listSizes}.
      *
      * @param tentativeNames see {@link org.gngtree.cluster.storage.TentativeEdits}; null below feature level 2
+     * @param purgedOwnerIds see {@link OrphanedFiles#listPurgedOwnerIds}; null below feature level 2
      */
     record NodeFiles(
-            SortedMap<String, Long> sizes, @Nullable List<String> tentativeNames) {
+            SortedMap<String, Long> sizes,
+            @Nullable List<String> tentativeNames,
+            @Nullable List<Long> purgedOwnerIds) {
+        boolean hasPurged(String name) {
+            return purgedOwnerIds != null && purgedOwnerIds.contains(BlobNames.getOwnerId(name));
+        }
+
         boolean isTentative(String name) {
             return tentativeNames != null && tentativeNames.contains(name);
         }

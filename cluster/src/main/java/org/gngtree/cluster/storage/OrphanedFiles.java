@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The state is in the names of empty files: {@code orphaned-<name>} for each marked file, and {@code history-<id>}, which is written
  * after them. A crash in between repeats the comparison. Marked files keep their names, since a name determines its file's content.
+ * {@code purged-<owner id>} keeps repair from spreading the files of a node that has missed a purge, until the history changes.
  *
  * <p>Thread-safe, except that only the thread of the {@link GarbageCollector} calls {@link #updateMarkers}.
  */
@@ -44,11 +45,13 @@ public final class OrphanedFiles {
     private static final Logger LOG = LoggerFactory.getLogger(OrphanedFiles.class);
     private static final String FILE_PREFIX = "orphaned-";
     private static final String HISTORY_PREFIX = "history-";
+    private static final String PURGE_PREFIX = "purged-";
 
     private final Disk disk;
     private final Scheduler scheduler;
     private final BlobStore store;
     private final Set<String> markedNames = new ConcurrentSkipListSet<>();
+    private final Set<Long> purgedOwnerIds = new ConcurrentSkipListSet<>();
     /** Null until the first update. */
     private volatile @Nullable String historyId;
 
@@ -65,7 +68,7 @@ public final class OrphanedFiles {
     }
 
     public static boolean isHistoryMarkerName(String fileName) {
-        return fileName.startsWith(HISTORY_PREFIX);
+        return fileName.startsWith(HISTORY_PREFIX) || fileName.startsWith(PURGE_PREFIX);
     }
 
     /** Makes the stopped node with {@code disk} compare its files with the catalog again. */
@@ -113,7 +116,20 @@ public final class OrphanedFiles {
                 removeMarker(name);
             }
         }
-        store.syncDirectory();
+        // The deletions come first, since they may have to make room for the marker.
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            if (catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
+                purgedOwnerIds.add(ownerId);
+                createMarker(disk, PURGE_PREFIX + ownerId);
+            }
+            disk.syncDirectory();
+            return true;
+        });
+    }
+
+    /** Returns the owners whose files this node was told to purge in the present history, from feature level 2 on. */
+    public List<Long> listPurgedOwnerIds() {
+        return List.copyOf(purgedOwnerIds);
     }
 
     /** Records the files that a drain has copied to enough other workers. */
@@ -165,6 +181,7 @@ public final class OrphanedFiles {
         String newHistoryId = catalog.findHistoryId();
         if (!Objects.requireNonNullElseGet(historyId, this::loadMarkers).equals(newHistoryId)) {
             listedNames.clear();
+            purgedOwnerIds.clear();
             markUncommittedFiles(catalog, blobNames);
             hasUnsavedMarkers = true;
         }
@@ -253,12 +270,18 @@ public final class OrphanedFiles {
                 Tasks.tryAction("Deleting the marker of " + name, () -> removeMarker(name));
             }
         }
+        purgedOwnerIds.addAll(parsePurgedOwnerIds(fileNames));
         return String.join(",", listSuffixes(fileNames, HISTORY_PREFIX));
     }
 
     private boolean saveMarkers(String newHistoryId) throws IOException {
         for (String name : markedNames) {
             createMarker(disk, FILE_PREFIX + name);
+        }
+        for (long ownerId : parsePurgedOwnerIds(disk.listFiles())) {
+            if (!purgedOwnerIds.contains(ownerId)) {
+                disk.deleteFile(PURGE_PREFIX + ownerId);
+            }
         }
         disk.syncDirectory();
         createMarker(disk, HISTORY_PREFIX + newHistoryId);
@@ -284,6 +307,13 @@ public final class OrphanedFiles {
             disk.deleteFile(FILE_PREFIX + name);
             return markedNames.remove(name);
         });
+    }
+
+    private static List<Long> parsePurgedOwnerIds(List<String> fileNames) {
+        return listSuffixes(fileNames, PURGE_PREFIX).stream()
+                .filter(suffix -> suffix.matches("\\d{1,18}"))
+                .map(Long::valueOf)
+                .toList();
     }
 
     private static List<String> listSuffixes(List<String> fileNames, String prefix) {

@@ -67,7 +67,8 @@ public final class ReplicaReconciler {
         this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), Set.of(), 0, null);
     }
 
-    public void start() {
+    /** {@code orphanChecker} rereads an orphaned file, for which the catalog has no checksum. */
+    public void start(Consumer<String> orphanChecker) {
         // The first heartbeat must not report a full disk for lack of a measurement.
         Tasks.tryAction("Reconciling files", this::reconcileFiles);
         Tasks tasks = node.tasks();
@@ -84,7 +85,7 @@ public final class ReplicaReconciler {
             }
         });
         tasks.repeatWhile("Fetching replicas", () -> true, INTERVAL, this::fetchMissingBlobs);
-        new Scrubber(node, store, manifests).start();
+        new Scrubber(node, store, manifests, orphans, orphanChecker).start();
     }
 
     /** Returns the result of the last pass. It does not touch the disk, so a slow disk cannot delay a heartbeat. */

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -16,7 +17,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.shard.ShardSummary;
 
-/** Periodically rereads the replicas and the row files of this node, which marks the damaged ones. */
+/** Periodically rereads the replicas, the row files and the orphaned input of this node, which marks the damaged ones. */
 final class Scrubber {
     private static final Duration MAX_FIRST_DELAY = Duration.ofMinutes(10);
     private static final Duration BUILD_POLL_INTERVAL = Duration.ofSeconds(1);
@@ -26,11 +27,20 @@ final class Scrubber {
     private final NodeContext node;
     private final BlobStore store;
     private final ManifestCache manifests;
+    private final OrphanedFiles orphans;
+    private final Consumer<String> orphanChecker;
     private final Duration interval;
     private final Semaphore checkPermits = new Semaphore(MAX_RUNNING_CHECK_COUNT);
     private final Set<String> runningCheckNames = ConcurrentHashMap.newKeySet();
 
-    Scrubber(NodeContext node, BlobStore store, ManifestCache manifests) {
+    Scrubber(
+            NodeContext node,
+            BlobStore store,
+            ManifestCache manifests,
+            OrphanedFiles orphans,
+            Consumer<String> orphanChecker) {
+        this.orphans = orphans;
+        this.orphanChecker = orphanChecker;
         this.node = node;
         this.store = store;
         this.manifests = manifests;
@@ -80,6 +90,9 @@ final class Scrubber {
             store.checkBlob(blob, Scheduler.WorkClass.SCRUB);
         } else if (BlobKind.ROWS.matchesName(name)) {
             checkRowFile(name);
+        } else if (orphans.isMarked(name)
+                && BlobKind.fromName(name).getReplication() == BlobKind.Replication.IRREPLACEABLE) {
+            orphanChecker.accept(name);
         }
     }
 
