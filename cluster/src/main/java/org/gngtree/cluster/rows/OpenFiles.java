@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.data.ByteSource;
-import org.gngtree.core.io.UnsupportedFormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +31,13 @@ final class OpenFiles<F> {
         this.store = store;
     }
 
-    /** Applies {@code reader} to file {@code name}, which {@code parser} opens if necessary. An I/O error marks the file as damaged. */
+    /** Applies {@code reader} to file {@code name}, which {@code parser} opens if necessary. An error that {@link BlobStore#indicatesDamage} marks the file. */
     <T> T readFile(String name, BlobStore.FileReader<F> parser, Reader<F, T> reader) throws IOException {
         long generation = store.getGeneration(name);
         try (Entry entry = acquireEntry(name, generation, parser)) {
             return reader.readFile(entry.file);
         } catch (IOException error) {
-            if (!(error instanceof UnsupportedFormatException) && store.getGeneration(name) == generation) {
+            if (BlobStore.indicatesDamage(error) && store.getGeneration(name) == generation) {
                 store.markDamaged(name, error.toString());
             }
             throw error;

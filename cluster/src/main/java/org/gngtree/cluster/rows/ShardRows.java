@@ -103,7 +103,7 @@ public final class ShardRows implements CellStore {
         try {
             return Optional.of(files.readFile(name, parser, reader));
         } catch (IOException error) {
-            // The file is now marked as damaged, which logs the error and starts its refill.
+            // A damaged file is now marked, which logs the error and starts its refill.
             return Optional.empty();
         }
     }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.UnsupportedFormatException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable files of one node. A file appears under its name only after its contents are durable.
@@ -169,7 +172,7 @@ public final class BlobStore {
         return Math.min(getUsableBytes(), writeFailures.getLimitBytes());
     }
 
-    /** Opens file {@code name} for {@code reader}. An I/O error marks the file as damaged; another format version does not. */
+    /** Opens file {@code name} for {@code reader}. An error that {@link #indicatesDamage} marks the file as damaged. */
     public <T> T readBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
         return useBlob(name, workClass, () -> disk.openFile(name), reader);
     }
@@ -205,10 +208,25 @@ public final class BlobStore {
                 if (error instanceof RuntimeException && !(error instanceof UncheckedIOException)) {
                     throw error;
                 }
+                if (!indicatesDamage(error instanceof UncheckedIOException wrapper ? wrapper.getCause() : error)) {
+                    throw new ApiException(ErrorCode.UNAVAILABLE, "using file " + name + " failed: " + error);
+                }
                 intactFiles.markDamaged(name, generation, error.toString());
                 throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " is missing or damaged: " + error);
             }
         });
+    }
+
+    /**
+     * Returns whether the I/O {@code error} of a read is evidence against its file. The reader's own write, an interrupt and the lack of a file
+     * descriptor, for which Java has no type, would fail for an intact file too.
+     */
+    public static boolean indicatesDamage(@Nullable Throwable error) {
+        return !(error instanceof UnsupportedFormatException
+                || error instanceof DiskWriteException
+                || error instanceof ClosedChannelException
+                || (error instanceof FileSystemException failure
+                        && String.valueOf(failure.getReason()).startsWith("Too many open files")));
     }
 
     private <T> T runRead(String name, Scheduler.WorkClass workClass, Scheduler.Work<T> work) {

@@ -2,6 +2,8 @@ package org.gngtree.cluster.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -123,8 +125,25 @@ public final class MonitoredDisk implements Disk {
                 registerOperation(type, name, WRITE_TIMEOUT_SECONDS + byteCount / MIN_WRITE_BYTES_PER_SECOND);
         try {
             action.run();
+        } catch (IOException error) {
+            throw wrapWriteError(error);
         } finally {
             operationsById.remove(operationId);
+        }
+    }
+
+    /** Keeps the types that callers test for. */
+    private static IOException wrapWriteError(IOException error) {
+        return error instanceof FileAlreadyExistsException || error instanceof ClosedChannelException
+                ? error
+                : new DiskWriteException(error);
+    }
+
+    private WritableFile createMonitoredFile(String name, Scheduler.Work<WritableFile> creator) throws IOException {
+        try {
+            return new MonitoredFile(name, runMetadataOperation("creation", name, creator));
+        } catch (IOException error) {
+            throw wrapWriteError(error);
         }
     }
 
@@ -139,7 +158,7 @@ public final class MonitoredDisk implements Disk {
 
     @Override
     public WritableFile createFile(String name) throws IOException {
-        return new MonitoredFile(name, runMetadataOperation("creation", name, () -> disk.createFile(name)));
+        return createMonitoredFile(name, () -> disk.createFile(name));
     }
 
     @Override
@@ -154,7 +173,7 @@ public final class MonitoredDisk implements Disk {
 
     @Override
     public WritableFile createCachedFile(String name) throws IOException {
-        return new MonitoredFile(name, runMetadataOperation("creation", name, () -> disk.createCachedFile(name)));
+        return createMonitoredFile(name, () -> disk.createCachedFile(name));
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +50,8 @@ class BlobStoreTest {
     private BlobStore store;
     private Blob blob;
     private Runnable syncListener = () -> {};
+    private boolean isFull;
+    private IOException openFailure;
 
     @BeforeEach
     void storeBlob(@TempDir Path directory) throws IOException {
@@ -57,6 +60,12 @@ class BlobStoreTest {
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
                     if (method.getName().equals("syncDirectory")) {
                         syncListener.run();
+                    }
+                    if (method.getName().equals("createFile") && isFull) {
+                        throw new IOException("No space left on device");
+                    }
+                    if (method.getName().startsWith("open") && openFailure != null) {
+                        throw openFailure;
                     }
                     if (method.getName().startsWith("open") && hungNames.contains((String) arguments[0])) {
                         startedHungReads.release();
@@ -128,6 +137,39 @@ class BlobStoreTest {
         assertThatThrownBy(() -> checkHeader(new FileHeader("shard", 2, "other")))
                 .hasMessageContaining("damaged");
         assertThat(store.hasBlob(blob)).isFalse();
+    }
+
+    @Test
+    void failedWriteOfTheReaderLeavesItsSourceIntact() {
+        isFull = true;
+
+        assertThatThrownBy(() ->
+                        store.readBlob(blob.name(), Scheduler.WorkClass.DISK, _ -> store.storeBytes("copy", CONTENTS)))
+                .hasMessageContaining("No space left");
+        assertThat(store.hasBlob(blob)).isTrue();
+    }
+
+    @Test
+    void interruptedReadLeavesTheFileIntact() {
+        assertThatThrownBy(() -> store.readBlob(blob.name(), Scheduler.WorkClass.DISK, source -> {
+                    Thread.currentThread().interrupt();
+                    try {
+                        return source.getSize();
+                    } finally {
+                        Thread.interrupted();
+                    }
+                }))
+                .hasMessageContaining("ClosedByInterrupt");
+        assertThat(store.hasBlob(blob)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Too many open files, true", "Input/output error, false"})
+    void failedOpenMarksTheFileUnlessDescriptorsAreExhausted(String reason, boolean expectsIntact) {
+        openFailure = new FileSystemException(blob.name(), null, reason);
+
+        assertThatThrownBy(() -> store.readBytes(blob.name())).hasMessageContaining(reason);
+        assertThat(store.hasBlob(blob)).isEqualTo(expectsIntact);
     }
 
     @Test
