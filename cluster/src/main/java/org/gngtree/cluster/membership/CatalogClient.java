@@ -66,6 +66,7 @@ public final class CatalogClient {
     private volatile Set<String> lowSpaceNodes = Set.of();
     private volatile Map<String, Long> silenceNanos = Map.of();
     private final NodeSpeeds speeds = new NodeSpeeds();
+    private volatile @Nullable LeaderReply lastLeaderReply;
     private volatile String preferredAddress;
     private volatile @Nullable String pollingLeaderAddress;
 
@@ -291,10 +292,13 @@ public final class CatalogClient {
         long startNanoTime = scheduler.getNanoTime();
         String address = preferredAddress;
         ApiException recoveryError = null;
+        LeaderReply knownReply = lastLeaderReply;
+        boolean hasFollowedReply = false;
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 R reply = rpc.callAddress(address, method, createRequest(body));
                 preferredAddress = address;
+                lastLeaderReply = new LeaderReply(address, scheduler.getNanoTime());
                 return reply;
             } catch (ApiException error) {
                 if (error.getCode() == ErrorCode.FORBIDDEN) {
@@ -305,6 +309,16 @@ public final class CatalogClient {
                     throw error;
                 }
                 recoveryError = error.getCode() == ErrorCode.RECOVERY_REQUIRED ? error : recoveryError;
+                // One slow attempt can exceed the timeout, although a concurrent call has found the leader meanwhile.
+                LeaderReply latestReply = lastLeaderReply;
+                if (!hasFollowedReply
+                        && latestReply != null
+                        && !latestReply.equals(knownReply)
+                        && !latestReply.address.equals(address)) {
+                    hasFollowedReply = true;
+                    address = latestReply.address;
+                    continue;
+                }
                 List<String> addresses = listCoordinatorAddresses();
                 address = addresses.get((addresses.indexOf(address) + 1) % addresses.size());
                 preferredAddress = address;
@@ -439,4 +453,6 @@ public final class CatalogClient {
                 .distinct()
                 .toList();
     }
+
+    private record LeaderReply(String address, long nanoTime) {}
 }
