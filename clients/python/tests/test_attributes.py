@@ -83,7 +83,7 @@ def test_refuses_values_that_would_change(new_dataset, values, message):
 
 
 def test_refuses_text_in_an_integer_column(new_dataset):
-    with pytest.raises(gngtree.ApiError, match="attribute 'value' in row 2 of chunk 0 is 'three'"):
+    with pytest.raises(gngtree.ApiError, match="attribute 'value' in row 2 is 'three'"):
         new_dataset.import_rows(ROWS, attributes={"value:integer": [1, 2, "three"]})
 
 
@@ -126,6 +126,22 @@ def test_one_table_gives_the_same_values_from_every_source(new_dataset, tmp_path
         [None, None, "false", None, None, None, None],
         ["7", "p3", "true", *["2020-07-01"] * 3, "01/07/2020"],
     ]
+
+
+def test_refusal_counts_rows_from_the_start_of_the_import(new_dataset):
+    values = ["1"] * 199_999 + ["three"]
+
+    with pytest.raises(gngtree.ApiError, match="attribute 'value' in row 199999 is 'three'"):
+        new_dataset.import_rows(np.zeros((len(values), 64), np.float32), attributes={"value:integer": values})
+
+
+def test_logs_the_attributes_that_an_array_lacks(new_dataset, caplog):
+    new_dataset.import_rows([[0.5]], attributes={"Person": ["p1"], "finger": [2]})
+    assert not caplog.messages
+
+    new_dataset.import_rows([[1.5]], attributes={"person": ["p2"]})
+
+    assert caplog.messages == [f"the attributes ['finger'] of dataset {new_dataset.name} are null in the imported rows"]
 
 
 @pytest.mark.usefixtures("environment")

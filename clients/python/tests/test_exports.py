@@ -31,6 +31,20 @@ def test_pandas_reads_the_directory(export_directory):
     assert frame["person"].tolist() == ["é", pd.NA, pd.NA]
 
 
+def test_pandas_reads_attributes_whose_names_arrow_reserves(new_dataset, tmp_path):
+    pytest.importorskip("pyarrow")
+    pd = pytest.importorskip("pandas")
+    attributes = {"__filename": ["a.png"], "___filename": ["b.png"], "__batch_index": [7]}
+    new_dataset.import_rows([[0.5, 1]], attributes=attributes)
+    new_dataset.export_rows(tmp_path / "export")
+
+    frame = pd.read_parquet(tmp_path / "export")
+    new_dataset.delete()
+
+    assert frame.loc[0, ["____filename", "___filename", "___batch_index"]].tolist() == ["a.png", "b.png", 7]
+    assert set(dict(new_dataset.restore_rows(tmp_path / "export").attribute_columns)) == set(attributes)
+
+
 def test_export_syncs_the_parent_of_each_directory_that_it_creates(new_dataset, tmp_path, monkeypatch):
     new_dataset.import_rows([[0.5, 1]])
     synced_inodes = set()

@@ -1,5 +1,7 @@
 """The import of an array: open, upload chunks in parallel, commit."""
 
+import logging
+import re
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -21,6 +23,7 @@ from ._rounding import check_rounding
 
 LabelSequence = Sequence[str] | NDArray[Any]
 
+_LOGGER = logging.getLogger("gngtree")
 _KEEPALIVE_INTERVAL_SECONDS = 20.0
 _PARALLEL_UPLOAD_COUNT = 4
 _MAX_COLUMNS_BODY_BYTES = 32 << 20
@@ -29,6 +32,7 @@ _MAX_COLUMNS_BODY_BYTES = 32 << 20
 class _Chunk(NamedTuple):
     rows_body: bytes
     columns_body: bytes | None
+    first_row: int
 
 
 class ImportOptions(NamedTuple):
@@ -81,6 +85,10 @@ def import_rows(
         finished.set()
     if status.deleted_row_count is not None:
         await_deletion(caller, dataset_path, status.revision)
+    imported_keys = {column.name.strip().lower() for column in options.attributes}
+    if missing_names := [name for name, _ in status.attribute_columns if name.strip().lower() not in imported_keys]:
+        # A warning could be raised as an exception, although the import is committed.
+        _LOGGER.warning("the attributes %s of dataset %s are null in the imported rows", missing_names, status.name)
     return status
 
 
@@ -103,7 +111,7 @@ def _split_into_chunks(
         values = round_to_float32("rows", rows[start:end], start)
         if not options.allow_rounding:
             check_rounding(rows[start:end], values, start)
-        yield _Chunk((normalize_rows(values, start) if options.normalize else values).tobytes(), columns_body)
+        yield _Chunk((normalize_rows(values, start) if options.normalize else values).tobytes(), columns_body, start)
         start = end
 
 
@@ -132,7 +140,14 @@ def _upload_chunks(caller: FailoverCaller, import_path: str, chunks: Iterator[_C
         path, endpoint_offset = f"{import_path}/chunks/{index}", index % _PARALLEL_UPLOAD_COUNT
         caller.execute_request(create_write("PUT", path + query_string, chunk.rows_body), endpoint_offset)
         if chunk.columns_body is not None:
-            caller.execute_request(create_write("PUT", f"{path}/labels", chunk.columns_body), endpoint_offset)
+            try:
+                caller.execute_request(create_write("PUT", f"{path}/labels", chunk.columns_body), endpoint_offset)
+            except ApiError as error:
+                # The cluster counts rows from the start of the chunk.
+                if (row := re.search(rf"(\d+) of chunk {index}\b", error.detail)) is None:
+                    raise
+                detail = error.detail.replace(row[0], str(chunk.first_row + int(row[1])), 1)
+                raise ApiError(error.code, detail) from None
 
     chunk_count = 0
     uploads: deque[Future[None]] = deque()

@@ -29,6 +29,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
+        <include>benchmarks/README.md</include>
         <include>docs/**</include>
         <include>journal/**</include>
         <include>examples/src/**</include>

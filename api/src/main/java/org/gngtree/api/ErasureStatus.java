@@ -10,8 +10,8 @@ import java.util.Objects;
  * @param blockingVersions the retained versions that were built with such a row
  * @param blockingBuilds the unfinished builds that read such a row, or during which no chunk can be replaced
  * @param compactingRowCount the rows that no version or build reads, and whose chunks are not replaced yet
- * @param blockingNodes the nodes that have not deleted a replaced or retired file yet
- * @param unreachableNodes the nodes whose files are unknown
+ * @param blockingNodes the nodes that have not deleted a replaced or retired file yet, or are too slow to say
+ * @param unreachableNodes the nodes whose heartbeats have timed out
  * @param blockingOrphans the ids of the imports and builds whose orphaned files may have such a row
  * @param blockingExports the open exports, during which no chunk can be replaced
  * @param blockingImports the open imports whose stored chunks may have a copy of such a row

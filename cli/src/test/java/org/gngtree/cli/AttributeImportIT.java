@@ -30,6 +30,15 @@ class AttributeImportIT extends ImportFixture {
     private static final long CASE_NUMBER = 1L << 60;
 
     @Test
+    void namesTheAttributesThatAMatrixLacks() throws IOException {
+        runImport(writeFile("table.csv", "x,person\n0.5,p1\n"), "--attribute-column=person")
+                .assertSuccess();
+        Path matrix = Files.write(directory.resolve("matrix.u8bin"), new byte[] {1, 0, 0, 0, 1, 0, 0, 0, 7});
+
+        assertThat(runImport(matrix).assertSuccess().err()).contains("lack the attributes [person]");
+    }
+
+    @Test
     void valuesSurviveEachRouteAndOlderRowsHaveNull() throws IOException {
         assertRowCount(runImport(writeFile("old.csv", "x\n0.5\n1.5\n")), 2);
         assertRowCount(

@@ -91,6 +91,32 @@ class ReleaseArchiveIT {
     }
 
     @Test
+    void documentsLinkOnlyToFilesOfTheArchive() throws IOException {
+        Pattern relativeLink = Pattern.compile("]\\(([\\w./-]+\\.\\w+)[#)]");
+        List<String> brokenLinks = new ArrayList<>();
+        try (Stream<Path> paths = Files.walk(homeDirectory)) {
+            for (Path page : paths.filter(path ->
+                            path.toString().endsWith(".md") && !path.startsWith(homeDirectory.resolve("licenses")))
+                    .toList()) {
+                relativeLink
+                        .matcher(Files.readString(page))
+                        .results()
+                        .filter(link -> !Files.exists(page.resolveSibling(link.group(1))))
+                        .forEach(link -> brokenLinks.add(homeDirectory.relativize(page) + ": " + link.group(1)));
+            }
+        }
+
+        assertThat(brokenLinks).isEmpty();
+    }
+
+    @Test
+    void unitLetsOnlyTheGroupReadAnExport() {
+        assertThat(homeDirectory.resolve("systemd/gngtree-worker@.service"))
+                .content()
+                .contains("\nUMask=0027\n", "\nStateDirectoryMode=0700\n");
+    }
+
+    @Test
     void alertRulesUseOnlyDocumentedMetrics() throws IOException {
         String manual = Files.readString(homeDirectory.resolve("docs/monitoring.md"));
         String rules = Files.readString(homeDirectory.resolve("prometheus/gngtree.rules.yml"));

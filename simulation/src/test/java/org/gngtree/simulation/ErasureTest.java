@@ -88,6 +88,20 @@ class ErasureTest {
     }
 
     @Test
+    void slowWorkerIsNotReportedAsUnreachable() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p0");
+            SimulatedNode worker = cluster.getNode("worker-1");
+            worker.getMachine().setDiskSlowdown(100_000);
+
+            ErasureStatus status = scenario.getErasureStatus();
+
+            assertThat(status.unreachableNodes()).isEmpty();
+            assertThat(status.blockingNodes()).contains("worker-1");
+        });
+    }
+
+    @Test
     void openImportBlocksTheErasureUntilItsChunksAreDeleted() {
         scenario.scripted.runUnchecked(() -> {
             scenario.addRows(1, row -> "p" + row / 50);

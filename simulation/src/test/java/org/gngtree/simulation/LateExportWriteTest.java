@@ -1,6 +1,7 @@
 package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 
 import java.io.File;
@@ -14,15 +15,17 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExportLocation;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.simulation.cluster.NodeFactory;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
-/** A worker stalls before one of its accesses to the directory of an export, and continues after that directory has been moved away. */
+/** A worker stalls before one of its accesses to the directory of an export, and continues after that directory has been moved away. Or it is full. */
 class LateExportWriteTest {
     private static final String STALLED_WORKER = "worker-3";
     private static final int NO_ACCESS = 0;
@@ -33,25 +36,14 @@ class LateExportWriteTest {
     private Path share;
 
     private int accessCount;
+    private boolean isShareFull;
 
     /** The worker writes two parts. Each opens the directory, creates the temporary file, reads the manifest, and renames the file. */
     @CartesianTest(name = "stalls at access {0}, exports again: {1}")
     void stalledWorkerWritesNothingAtTheLocation(
             @CartesianTest.Values(ints = {3, 4, 8}) int stalledAccess,
             @CartesianTest.Values(booleans = {false, true}) boolean exportsAgain) {
-        DeletionScenario scenario = new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) ->
-                NodeFactory.PRODUCTION.startNode(
-                        descriptor,
-                        settings,
-                        new NodeRuntime(
-                                interceptAccesses(
-                                        runtime.scheduler(),
-                                        descriptor.name().equals(STALLED_WORKER) ? stalledAccess : NO_ACCESS),
-                                runtime.transport(),
-                                runtime.disk(),
-                                AllowedSources.parseList(share.toString()),
-                                runtime.identity()),
-                        log)));
+        DeletionScenario scenario = createScenario(stalledAccess);
         File latest = share.resolve("latest").toFile();
         ExportLocation location = new ExportLocation(latest.toString(), null);
         scenario.scripted.runUnchecked(() -> {
@@ -71,6 +63,61 @@ class LateExportWriteTest {
 
             assertThat(listNames(latest)).containsExactlyInAnyOrderElementsOf(names);
         });
+    }
+
+    @Test
+    void fullDirectoryFailsAndEndsTheExport() {
+        DeletionScenario scenario = createScenario(NO_ACCESS);
+        ExportLocation location = new ExportLocation(share.resolve("full").toString(), null);
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 10, row -> "p" + row % 10);
+            isShareFull = true;
+
+            Throwable failure = scenario.client.callWithRetries(
+                    "export", api -> catchThrowable(() -> api.writeExport(DATASET, location, "full")));
+
+            assertThat(failure)
+                    .hasMessageContaining("No space left on device")
+                    .extracting("code")
+                    .isEqualTo(ErrorCode.INSUFFICIENT_SPACE);
+
+            scenario.client.sleep(Duration.ofSeconds(10));
+            assertThat(scenario.cluster
+                            .getCommittedCatalog()
+                            .requireDataset(DATASET)
+                            .input()
+                            .edits()
+                            .exports())
+                    .isEmpty();
+            assertThat(listNames(share.resolve("full").toFile())).isEmpty();
+        });
+    }
+
+    private DeletionScenario createScenario(int stalledAccess) {
+        return new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) ->
+                NodeFactory.PRODUCTION.startNode(
+                        descriptor,
+                        settings,
+                        new NodeRuntime(
+                                interceptAccesses(
+                                        runtime.scheduler(),
+                                        descriptor.name().equals(STALLED_WORKER) ? stalledAccess : NO_ACCESS),
+                                runtime.transport(),
+                                runtime.disk(),
+                                AllowedSources.parseList(share.toString()),
+                                runtime.identity()),
+                        log)));
+    }
+
+    /** While the share is full, an access that creates a file fails afterwards, as a partial write does. */
+    private <T> T runAccess(Scheduler.Work<T> work) throws IOException {
+        File directory = share.resolve("full").toFile();
+        int fileCount = listNames(directory).size();
+        T result = runOutsideSimulation(work);
+        if (isShareFull && listNames(directory).size() > fileCount) {
+            throw new IOException("No space left on device");
+        }
+        return result;
     }
 
     private static List<String> listNames(File directory) {
@@ -101,7 +148,7 @@ class LateExportWriteTest {
                             resumption.join();
                         }
                         Scheduler.Work<?> work = (Scheduler.Work<?>) arguments[1];
-                        return scheduler.runWork(Scheduler.WorkClass.SOURCE, () -> runOutsideSimulation(work));
+                        return scheduler.runWork(Scheduler.WorkClass.SOURCE, () -> runAccess(work));
                     }
                     try {
                         return method.invoke(scheduler, arguments);

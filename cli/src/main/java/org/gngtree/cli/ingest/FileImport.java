@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
@@ -116,6 +117,9 @@ public final class FileImport {
             VectorFiles files, FileSelection selection, FileFingerprints fingerprints, @Nullable DatasetStatus original)
             throws IOException {
         files.listMessages().forEach(console::printMessage);
+        if (original != null) {
+            reportMissingAttributes(original, files.getSchema());
+        }
         return new ResumableImport(
                         client,
                         console,
@@ -125,6 +129,17 @@ public final class FileImport {
                         selection::getRecordedName,
                         createCommitRequest(selection, original))
                 .completeImport();
+    }
+
+    private void reportMissingAttributes(DatasetStatus dataset, DatasetSchema imported) {
+        List<String> names = dataset.attributeColumns().stream()
+                .map(AttributeDefinition::name)
+                .filter(name -> imported.findAttribute(name).isEmpty())
+                .toList();
+        if (!names.isEmpty()) {
+            console.printMessage("the files lack the attributes " + names + " of dataset " + dataset.name()
+                    + ", which are null in their rows");
+        }
     }
 
     /** Throws if files were skipped for those of {@code original}, and {@code current} shows that this dataset has been deleted. */

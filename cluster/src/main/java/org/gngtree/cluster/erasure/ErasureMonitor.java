@@ -2,7 +2,6 @@ package org.gngtree.cluster.erasure;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -128,8 +127,20 @@ public final class ErasureMonitor {
                 .mapToLong(InputReaders.ErasableChunk::countEditedRows)
                 .sum();
         SortedMap<String, UnlistedOwners> replies = pendingEdits.isEmpty() ? new TreeMap<>() : surveyNodes(catalog);
+        Set<String> unreachableNodes = catalog.members().keySet().stream()
+                .filter(member ->
+                        !replies.containsKey(member) && node.catalogClient().hasHeartbeatTimedOut(member))
+                .collect(Collectors.toSet());
         Predicate<Long> isBlocking =
                 ownerId -> pendingEdits.stream().anyMatch(edit -> mayHoldRows(catalog, name, edit, ownerId));
+        List<String> unconfirmedNodes = catalog.members().keySet().stream()
+                .filter(member -> replies.containsKey(member)
+                        ? replies.get(member).garbage.stream().anyMatch(isBlocking)
+                        : !pendingEdits.isEmpty())
+                .toList();
+        // The operator is advised to destroy the disks of an unreachable node, so one that only replies late must not
+        // count.
+        Predicate<String> isUnreachable = unreachableNodes::contains;
         return new ErasureStatus(
                 name,
                 catalog.getDatasetRevision(name),
@@ -147,13 +158,8 @@ public final class ErasureMonitor {
                         .sorted()
                         .toList(),
                 compactingRowCount,
-                replies.entrySet().stream()
-                        .filter(reply -> reply.getValue().garbage.stream().anyMatch(isBlocking))
-                        .map(Map.Entry::getKey)
-                        .toList(),
-                catalog.members().keySet().stream()
-                        .filter(member -> !pendingEdits.isEmpty() && !replies.containsKey(member))
-                        .toList(),
+                unconfirmedNodes.stream().filter(isUnreachable.negate()).toList(),
+                unconfirmedNodes.stream().filter(isUnreachable).toList(),
                 replies.values().stream()
                         .flatMap(owners -> owners.orphaned.stream())
                         .distinct()

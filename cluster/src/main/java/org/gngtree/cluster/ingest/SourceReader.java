@@ -90,6 +90,12 @@ public final class SourceReader {
                         + " MiB; import it without --on-workers, give the workers larger heaps");
     }
 
+    /** Java reports {@code ENOSPC} and {@code EDQUOT} only as text. Every worker writes to the same directory, so no retry helps. */
+    private static boolean isOutOfSpace(IOException error) {
+        String message = String.valueOf(error.getMessage());
+        return message.endsWith("No space left on device") || message.endsWith("Disk quota exceeded");
+    }
+
     static ApiException translateFailure(String nodeName, IOException error) {
         String reporter = nodeName + ": ";
         return switch (error) {
@@ -106,7 +112,10 @@ public final class SourceReader {
                 new ApiException(ErrorCode.INVALID_REQUEST, reporter + error.getMessage());
             case SourceException.AccessDenied _ -> new ApiException(ErrorCode.FORBIDDEN, reporter + error.getMessage());
             case SourceException.NotFound _ -> new ApiException(ErrorCode.NOT_FOUND, reporter + error.getMessage());
-            default -> new ApiException(ErrorCode.UNAVAILABLE, reporter + error.getMessage());
+            default ->
+                new ApiException(
+                        isOutOfSpace(error) ? ErrorCode.INSUFFICIENT_SPACE : ErrorCode.UNAVAILABLE,
+                        reporter + error.getMessage());
         };
     }
 }

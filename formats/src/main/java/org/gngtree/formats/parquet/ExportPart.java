@@ -3,6 +3,7 @@ package org.gngtree.formats.parquet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.core.attributes.ColumnSet;
@@ -23,6 +24,10 @@ public record ExportPart(RowBlock rows, @Nullable ColumnSet columns) {
     /** The id and the vector precede the nullable fields. */
     static final int FIXED_FIELD_COUNT = 2;
 
+    /** Arrow's dataset scanner, through which pandas reads, adds fields with these names, and fails if a file has one. */
+    private static final Set<String> ARROW_FIELD_NAMES =
+            Set.of("__filename", "__fragment_index", "__batch_index", "__last_in_fragment");
+
     /**
      * The field names that all parts of an export share, so that readers can concatenate them.
      *
@@ -37,15 +42,27 @@ public record ExportPart(RowBlock rows, @Nullable ColumnSet columns) {
                 columns.addFirst(new AttributeDefinition(ColumnSet.LABEL_NAME, AttributeDefinition.Type.STRING));
             }
             return new Layout(
-                    findUnusedName("id", schema), findUnusedName("vector", schema), List.copyOf(columns), false);
+                    findUnusedName("id", columns), findUnusedName("vector", columns), List.copyOf(columns), false);
         }
 
         public Layout withPandasMetadata(boolean isWritten) {
             return new Layout(idName, vectorName, valueColumns, isWritten);
         }
 
-        private static String findUnusedName(String name, DatasetSchema schema) {
-            return schema.findAttribute(name).isEmpty() ? name : findUnusedName("_" + name, schema);
+        /** Returns the name of the field for {@code column}. One that Arrow reserves gets leading underscores, together with the pandas metadata. */
+        String getFieldName(AttributeDefinition column) {
+            if (!hasPandasMetadata || !ARROW_FIELD_NAMES.contains(column.name())) {
+                return column.name();
+            }
+            return findUnusedName(column.name(), valueColumns);
+        }
+
+        private static String findUnusedName(String name, List<AttributeDefinition> columns) {
+            return columns.stream()
+                            .anyMatch(column ->
+                                    DatasetSchema.normalizeName(column.name()).equals(name))
+                    ? findUnusedName("_" + name, columns)
+                    : name;
         }
     }
 }

@@ -70,7 +70,7 @@ public final class ExportPartWriter {
                     ? null
                     : part.columns().columns().get(DatasetSchema.normalizeName(definition.name()));
             storedFlags.append(column == null ? '0' : '1');
-            writer.writeValues(definition, column);
+            writer.writeValues(new AttributeDefinition(layout.getFieldName(definition), definition.type()), column);
         }
         List<KeyValue> metadata = new ArrayList<>();
         metadata.add(new KeyValue(ExportPart.STORED_COLUMNS_KEY).setValue(storedFlags.toString()));

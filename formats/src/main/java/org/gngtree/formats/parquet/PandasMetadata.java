@@ -20,11 +20,12 @@ record PandasMetadata(List<String> indexColumns, List<String> columnIndexes, Lis
         columns.add(new Column(layout.idName(), "int64", "int64"));
         columns.add(new Column(layout.vectorName(), "list[float32]", "object"));
         for (AttributeDefinition definition : layout.valueColumns()) {
+            String name = layout.getFieldName(definition);
             columns.add(
                     switch (definition.type()) {
-                        case STRING -> new Column(definition.name(), "unicode", "object");
-                        case INTEGER -> new Column(definition.name(), "int64", "Int64");
-                        case DATE -> new Column(definition.name(), "date", "object");
+                        case STRING -> new Column(name, "unicode", "object");
+                        case INTEGER -> new Column(name, "int64", "Int64");
+                        case DATE -> new Column(name, "date", "object");
                     });
         }
         return ApiJson.MAPPER.writeValueAsString(new PandasMetadata(List.of(), List.of(), columns));

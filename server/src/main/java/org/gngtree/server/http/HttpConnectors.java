@@ -5,12 +5,13 @@ import java.time.Duration;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
-import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Creates the listening socket of the HTTP API. */
@@ -25,15 +26,18 @@ final class HttpConnectors {
     static ServerConnector createConnector(Server server, HttpOptions options) {
         var http = new HttpConfiguration();
         http.setSendServerVersion(false);
-        SslContextFactory.Server tls = null;
+        var httpFactory = new HttpConnectionFactory(http);
+        ConnectionFactory[] factories = {httpFactory};
         if (options.security() != null) {
-            tls = new SslContextFactory.Server();
+            var tls = new SslContextFactory.Server();
             tls.setSslContext(createSslContext(options.security().keyManager()));
             // The client verifies the host name; a second check would break access through a proxy.
             http.addCustomizer(new SecureRequestCustomizer(false));
+            factories = new ConnectionFactory[] {
+                new TlsOnlyConnectionFactory(new SslConnectionFactory(tls, httpFactory.getProtocol())), httpFactory
+            };
         }
-        var connector = new ServerConnector(
-                server, 1, 1, AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
+        var connector = new ServerConnector(server, 1, 1, factories);
         connector.setHost(options.bindHost());
         connector.setPort(options.port());
         connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());

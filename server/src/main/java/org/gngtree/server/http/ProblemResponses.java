@@ -59,7 +59,7 @@ final class ProblemResponses {
         return true;
     }
 
-    private static byte[] encodeProblem(int status, ErrorCode code, @Nullable String detail) {
+    static byte[] encodeProblem(int status, ErrorCode code, @Nullable String detail) {
         String title = HttpStatus.getMessage(status);
         return ApiJson.MAPPER.writeValueAsBytes(new Problem(
                 "about:blank",

@@ -52,7 +52,13 @@ final class RequestMonitor {
         if (category == null) {
             return;
         }
-        addEntry(category, call, code == null ? route.successStatus() : code.getHttpStatus(), code, result);
+        int status = code == null ? route.successStatus() : code.getHttpStatus();
+        addEntry(category, call, status, code, result);
+        // An attempt without an entry among the changes counts as interrupted.
+        if (call.attemptId != null && category != AuditLog.Category.CHANGES) {
+            category = AuditLog.Category.CHANGES;
+            addEntry(category, call, status, code, result);
+        }
         CaseEvidence evidence = call.exchange.getEvidence();
         boolean hasCaseId = evidence != null && evidence.caseId() != null;
         // An upload changes nothing visible until its import is committed, and a refusal under overload must not wait.

@@ -7,6 +7,9 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -51,6 +54,31 @@ class AccessControlTest {
             "GET /v1/datasets/1/file-identities",
             "GET /v1/datasets/1/files",
             "GET /v1/datasets/1/deletions/1");
+
+    @Test
+    void explainsARequestWithoutTlsAndDoesNotServeIt(@TempDir Path directory) throws Exception {
+        List<NodeAddress> addresses = List.of(NodeAddress.parse(NodeAddress.LOOPBACK_HOST));
+        ClusterConfiguration configuration = ClusterInitializer.createSecureCluster(directory, addresses, addresses);
+        var files = new ConfigurationDirectory(directory);
+        var security = new HttpOptions.Security(
+                new NodeKeyManager(files.readCredentials("worker-0")), configuration.security());
+
+        try (var fixture = new ApiFixture(security, ApiFixture.DEFAULT_LIMITS);
+                HttpClient client = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create(
+                            "http://" + NodeAddress.LOOPBACK_HOST + ":" + fixture.getPort() + "/v1/datasets"))
+                    .header(
+                            "Authorization",
+                            "Bearer "
+                                    + Files.readString(files.getAdminTokenFile())
+                                            .strip())
+                    .build();
+
+            assertProblem(
+                    client.send(request, HttpResponse.BodyHandlers.ofString()), ErrorCode.INVALID_REQUEST, "https://");
+            assertThat(fixture.calls).isEmpty();
+        }
+    }
 
     @Test
     void enforcesTokenRolesOnEveryRouteOverHttps(@TempDir Path directory) throws Exception {

@@ -230,6 +230,21 @@ class MonitoringTest {
     }
 
     @Test
+    void logsTheOutcomeOfAnAttemptThatIsForbiddenWhileItRuns() throws IOException {
+        fixture.onCall = _ -> {
+            throw new ApiException(ErrorCode.FORBIDDEN, "the directory is not writable");
+        };
+
+        sendAs(adminToken, "DELETE /v1/datasets/d", "");
+
+        assertThat(readEntries("changes")).singleElement().satisfies(entry -> {
+            assertThat(entry.required("status").asInt()).isEqualTo(403);
+            assertThat(entry.required("attempt_id"))
+                    .isEqualTo(readEntries("attempts").getFirst().get("attempt_id"));
+        });
+    }
+
+    @Test
     void auditsQueriesAndRefusalsWithoutTokensOrVectors() throws IOException {
         sendAs(queryToken, "POST /v1/datasets/d/query", PROBE);
         sendAs(adminToken, "POST /v1/datasets/d/scan", "{\"k\": \"0.987654\"}");
