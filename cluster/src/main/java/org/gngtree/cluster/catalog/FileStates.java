@@ -104,6 +104,8 @@ public final class FileStates {
         Optional<long[]> deletedIds = editedRows == null
                 ? Optional.empty()
                 : editedRows.findDeletedIds(file.chunks().getFirst());
+        // Any of the files may have a row of an unreadable deletion, which no import must restore.
+        boolean hasUnknownDeletions = editedRows != null && deletedIds.isEmpty();
         return file.decodeMergedFiles().stream()
                 .map(member -> {
                     FileIdentity identity = member.identity();
@@ -113,7 +115,9 @@ public final class FileStates {
                             .map(ids -> (long) member.countLiveRows(ids))
                             .orElse(member.storedRowCount() == 0 ? 0 : identity.countRows());
                     FileState state = selectState(
-                            identity, liveRowCount, hasCorrection(identity.id(), member.firstRowId(), lastRowId));
+                            identity,
+                            liveRowCount,
+                            hasUnknownDeletions || hasCorrection(identity.id(), member.firstRowId(), lastRowId));
                     return new PresentFile(identity.withState(state), member.firstRowId(), lastRowId);
                 })
                 .toList();
