@@ -9,11 +9,15 @@
 **Partial fix.** The build now fails and names the imported files that the edit concerns ([K843](K843-lost-column-file.md)). Once those are removed and imported again, a build commits and queries work.
 Replicas that are damaged at different positions are now combined by a vote, like those of column files.
 
-**Open.** The recovery changes the ids of intact rows. It now also removes merged files ([K727](K727-lost-merged-chunk.md)), and lets erasures complete ([K846](K846-lost-correction-blocks-erasure.md)).
+**Restoration from the filter.** A deletion, also a dry run, that fails for an edit file now evaluates its filter on the chunks as they were before each unreadable deletion (`DeletionFileRestorer`).
+If the rows have each chunk's 64-bit sum, and their file has the listed name and checksum, it stores that file again. No id and nothing in the catalog changes, so it works at every feature level, and a copy that returns is equal.
+It cannot restore a correction, a merged file, or a deletion of which some chunks are already erased. A new file for the remaining rows would cover the last two, but drop ids that a stopped worker may still have.
+
+**Open.** For those, the recovery changes the ids of intact rows. It now also removes merged files ([K727](K727-lost-merged-chunk.md)), and lets erasures complete ([K846](K846-lost-correction-blocks-erasure.md)).
 No node can answer by itself: the filter is not kept, and a count and a 64-bit sum do not determine a set of ids, so any answer could have a deleted row.
 
-**Options, none built.** The catalog has only a count and a sum of hashes per chunk, which identify one deleted row but not several. A copy on every worker would not have helped the three workers of the report.
+**Options that were not built.** The catalog has only a count and a sum of hashes per chunk, which identify one deleted row but not several. A copy on every worker would not have helped the three workers of the report.
 Discarding the edit on request needs a new command, which must recompute the live ranges of all later deletions and end each version that was built without those rows.
 
 **Tests.** `LostFileTest.buildWithALostEditFileFailsAndNamesTheFilesToImportAgain` and `editFileIsRestoredFromReplicasThatAreDamagedAtDifferentPositions`.
-`queriesContinueAfterTheLossOfAnEditFile` is expected to fail.
+`repeatedDeletionRestoresItsLostFile` failed before the restoration. `queriesContinueAfterTheLossOfAnEditFile` is expected to fail.

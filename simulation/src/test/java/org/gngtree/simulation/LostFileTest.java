@@ -12,6 +12,7 @@ import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.FileState;
@@ -93,7 +94,7 @@ class LostFileTest {
 
     @Test
     @ExpectedToFail(
-            "K844: nothing recreates or discards a lost edit file, so queries get 503 until its files are imported again")
+            "K844: no node knows the ids in a lost edit file, so queries get 503 until the operator supplies the filter or the files")
     void queriesContinueAfterTheLossOfAnEditFile() {
         scenario.runWithVersion(() -> {
             scenario.deletePersons("p1");
@@ -103,6 +104,29 @@ class LostFileTest {
                     "query",
                     () -> scenario.checkAnswer(
                             ALL_ROWS, client.callWithRetries("query", api -> api.runQuery(DATASET, ALL_ROWS))));
+        });
+    }
+
+    @Test
+    void repeatedDeletionRestoresItsLostFile() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p0");
+            scenario.deletePersons("p0", "p1");
+            scenario.updatePerson("p2", "p1", null);
+            scenario.deletePersons("p3");
+            String name = scenario.listEdits().get(1).fileName();
+            destroyAndRestart(name);
+            DeletionRequest other = new DeletionRequest(DeletionScenario.selectPersons("scattered"), null);
+            assertThatThrownBy(
+                            () -> client.callNode(client.drawNode(), api -> api.submitDeletion(DATASET, other, null)))
+                    .hasMessageContaining(name);
+
+            scenario.scripted.convergence.runWithDeadline("deletion", () -> scenario.deletePersons("p0", "p1"));
+
+            scenario.scripted.convergence.awaitStorage();
+            restartNodes();
+            scenario.checkAnswer(ALL_ROWS, client.callWithRetries("query", api -> api.runQuery(DATASET, ALL_ROWS)));
+            scenario.buildVersion();
         });
     }
 
@@ -123,14 +147,64 @@ class LostFileTest {
         });
     }
 
+    /** Sixteen edits form one group for a merge, which the lost file fails. */
+    @Test
+    void lostCorrectionDoesNotKeepTheValuesInTheOtherFilesOfItsMerge() {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("second.csv", 1, _ -> "new");
+            scenario.importFile("third.csv", 1, row -> "q" + row % 16);
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            scenario.updatePerson("new", "renamed", null);
+            IntStream.range(0, 16).forEach(index -> scenario.submitUpdate("q" + index, "r" + index, null));
+            assertThat(scenario.listEdits()).hasSize(17);
+            destroyAndRestart(scenario.listEdits().getFirst().fileName());
+            scenario.scripted.convergence.runWithDeadline("recovery", () -> {
+                scenario.removeFile(2);
+                scenario.buildVersion();
+            });
+
+            scenario.awaitErasure();
+        });
+    }
+
+    /** Nothing tells which of the files has the deleted rows, so a plain import must restore none of them. */
+    @Test
+    void mergedFilesWithALostDeletionAreRemovedAsEdited() {
+        runWithMergedChunk(() -> {
+            scenario.buildVersion();
+            scenario.deletePersons("p2");
+            String chunkName = scenario.listChunks().getFirst().blobName();
+            destroyAndRestart(scenario.listEdits().getFirst().fileName());
+
+            scenario.scripted.convergence.runWithDeadline(
+                    "removal",
+                    () -> client.callWithRetries("removal", api -> api.removeFile(DATASET, 5, chunkName, "removal")));
+
+            assertThat(client.<List<FileIdentity>>callWithRetries("states", api -> api.listFileIdentities(DATASET)))
+                    .map(FileIdentity::state)
+                    .hasSize(64)
+                    .doesNotContain(FileState.REMOVED);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K727: the checksum of the remaining rows is unknown, so a lost merged chunk is removed only as a whole")
+    void oneFileOfALostMergedChunkCanBeRemovedAlone() {
+        runWithMergedChunk(() -> {
+            destroyAndRestart(scenario.listChunks().getFirst().blobName());
+
+            assertThat(client.callNode(client.drawNode(), api -> api.removeFile(DATASET, 5))
+                            .rowCount())
+                    .isEqualTo(63 * 4);
+        });
+    }
+
     @ParameterizedTest(name = "column file: {0}")
     @ValueSource(booleans = {false, true})
     void fileOfALostMergedChunkCanBeRemoved(boolean losesColumns) {
-        scenario.setChunkRowCount(4);
-        scenario.scripted.runUnchecked(() -> {
-            IntStream.range(0, 64).forEach(index -> scenario.importFile("file-" + index, 1, _ -> "p" + index));
-            scenario.scripted.convergence.waitUntilResolved(
-                    "merge", () -> scenario.listChunks().size() == 1 ? null : "pending");
+        runWithMergedChunk(() -> {
             if (losesColumns) {
                 scenario.buildVersion();
             }
@@ -254,6 +328,17 @@ class LostFileTest {
             scenario.scripted.buildHistory.expectFailure();
 
             assertThat(awaitFinalState(scenario.submitBuild()).error()).contains("rows are missing");
+        });
+    }
+
+    /** Runs {@code checks} once 64 files of four rows share one chunk. */
+    private void runWithMergedChunk(Runnable checks) {
+        scenario.setChunkRowCount(4);
+        scenario.scripted.runUnchecked(() -> {
+            IntStream.range(0, 64).forEach(index -> scenario.importFile("file-" + index, 1, _ -> "p" + index));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "merge", () -> scenario.listChunks().size() == 1 ? null : "pending");
+            checks.run();
         });
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
@@ -93,6 +94,9 @@ final class LostFileDetector {
                 .map(file -> file.id() + (file.countFiles() == 1 ? "" : "-" + (file.id() + file.countFiles() - 1)))
                 .collect(Collectors.joining(", ", "", files.size() > MAX_LISTED_FILE_COUNT ? ", ..." : ""));
         return "every replica of input file " + name + " is lost; "
+                + (BlobNames.hasOnlyIds(name)
+                        ? "repeat its deletion with --dry-run, which can restore it, or else "
+                        : "")
                 + (files.isEmpty()
                         ? ""
                         : "remove the files with ids " + fileIds + ", import them again, repeat their edits, and ")

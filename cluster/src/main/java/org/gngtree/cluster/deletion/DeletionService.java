@@ -41,18 +41,14 @@ public final class DeletionService {
     /** Returns the result of a dry run. */
     public Deletion countRows(String dataset, Filter filter) {
         Catalog catalog = catalogClient.readLatest();
-        long rowCount = createPlanner(dataset, createSelector(dataset, filter))
-                .apply(catalog)
-                .countRows();
+        long rowCount = createPlanner(dataset, filter).apply(catalog).countRows();
         return new Deletion(dataset, catalog.getDatasetRevision(dataset), rowCount, Deletion.State.DRY_RUN);
     }
 
     /** Commits one deletion per idempotency {@code key}, and waits briefly for its acknowledgement. */
     public Deletion deleteRows(String dataset, Filter filter, String key, ClientRequest request) {
         return committer.awaitDeletion(
-                dataset,
-                committer.commitFilteredEdit(
-                        dataset, filter, key, request, createPlanner(dataset, createSelector(dataset, filter))));
+                dataset, committer.commitFilteredEdit(dataset, filter, key, request, createPlanner(dataset, filter)));
     }
 
     /** Ends the refusal of reads that {@link LostEdits} cause. A node refuses them until it has the new edits, so that needs no wait. */
@@ -114,7 +110,12 @@ public final class DeletionService {
                 committer.matcher, filter, "to delete all rows, run 'gngtree dataset delete " + dataset + "'");
     }
 
-    private Function<Catalog, EditCommitter.Plan> createPlanner(String dataset, RowSelector selector) {
-        return catalog -> EditCommitter.Plan.createDeletion(committer.findMatches(catalog, dataset, selector));
+    private Function<Catalog, EditCommitter.Plan> createPlanner(String dataset, Filter filter) {
+        RowSelector selector = createSelector(dataset, filter);
+        return catalog -> committer.restorer.runWithRestoration(
+                catalog,
+                dataset,
+                createSelector(dataset, filter),
+                () -> EditCommitter.Plan.createDeletion(committer.findMatches(catalog, dataset, selector)));
     }
 }

@@ -23,6 +23,7 @@ import org.gngtree.cluster.rpc.CallDurations;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.StragglerMonitor;
 import org.gngtree.cluster.runtime.Mailbox;
+import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a new blob to its full replica count. A target that fails or straggles is replaced by another worker. */
@@ -70,6 +71,15 @@ public final class BlobReplicator {
                 blob -> new Replication(
                                 blob, List.of(), Set.of(), sequenceNumber.getAndIncrement(), transfer::requestFetch)
                         .run());
+    }
+
+    /** Stores the lost file {@code listed} again from {@code bytes}. If none of its replicas takes it, repair lists the other copies. */
+    public void restoreBytes(Blob listed, byte[] bytes) {
+        Blob stored = replicateBytes(listed.name(), bytes);
+        for (String replica : listed.replicas()) {
+            Tasks.tryAction(
+                    "Restoring " + listed.name() + " on " + replica, () -> transfer.requestFetch(replica, stored));
+        }
     }
 
     /** Replicates a blob that this worker has just stored. */
