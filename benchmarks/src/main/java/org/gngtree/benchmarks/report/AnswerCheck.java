@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,6 +32,7 @@ import org.gngtree.core.search.Query;
  * The comparison of answers with a full scan. Ids and distances must be equal bit for bit. Rows are only appended during a
  * run, so one scan of the latest version serves all versions.
  *
+ * @param skippedQueryCount the sampled kNN queries that were not compared, because appended rows displace their neighbours in the scan
  * @param distinctQueryCount the distinct queries among the compared answers
  * @param distinctQueryCounts the same by version and query type
  * @param problems one entry for each mismatch and each failed scan
@@ -39,6 +41,7 @@ public record AnswerCheck(
         int matchCount,
         int mismatchCount,
         int failedScanCount,
+        int skippedQueryCount,
         int distinctQueryCount,
         Map<Long, Map<String, Integer>> distinctQueryCounts,
         List<String> problems) {
@@ -67,8 +70,8 @@ public record AnswerCheck(
                 .map(toScan)
                 .gather(Gatherers.windowFixed(selectBatchSize(unscanned)))
                 .toList();
-        List<String> scanFailures = runScans(api, dataset, Collections.max(rowCounts.values()), cache, batches);
-        return compareAnswers(cache, toScan, answered, scanFailures);
+        ScanGaps gaps = runScans(api, dataset, Collections.max(rowCounts.values()), cache, batches);
+        return compareAnswers(cache, toScan, answered, gaps);
     }
 
     private static PrefixScan createScan(QueryOutcome outcome, Map<Long, Long> rowCounts) {
@@ -81,10 +84,8 @@ public record AnswerCheck(
     }
 
     private static AnswerCheck compareAnswers(
-            ResultCache cache,
-            Function<QueryOutcome, PrefixScan> toScan,
-            List<QueryOutcome> answered,
-            List<String> scanFailures) {
+            ResultCache cache, Function<QueryOutcome, PrefixScan> toScan, List<QueryOutcome> answered, ScanGaps gaps) {
+        List<String> scanFailures = gaps.failures;
         List<String> problems = new ArrayList<>(scanFailures);
         Set<String> queries = new HashSet<>();
         Set<String> versionedQueries = new HashSet<>();
@@ -114,15 +115,17 @@ public record AnswerCheck(
                 matchCount,
                 problems.size() - scanFailures.size(),
                 scanFailures.size(),
+                gaps.skippedQueryCount,
                 queries.size(),
                 counts,
                 problems);
     }
 
-    /** Adds the scans to {@code cache}, and returns a message for each batch that failed. */
-    private static List<String> runScans(
+    /** Adds the scans to {@code cache}. */
+    private static ScanGaps runScans(
             ClusterApi api, String dataset, long latestRowCount, ResultCache cache, List<List<PrefixScan>> batches) {
         List<String> failures = new ArrayList<>();
+        int skippedQueryCount = 0;
         for (List<PrefixScan> batch : batches) {
             List<QueryRequest> requests = batch.stream()
                     .map(scan -> scan.createRequest(latestRowCount))
@@ -131,14 +134,15 @@ public record AnswerCheck(
                 List<Answer> scans = api.runScanBatch(dataset, QueryBatchRequest.create(requests));
                 for (int index = 0; index < batch.size(); index++) {
                     PrefixScan scan = batch.get(index);
-                    scan.restrictAnswer(scans.get(index))
-                            .ifPresent(answer -> cache.putScan(scan, AnswerSummary.summarizeAnswer(answer)));
+                    Optional<Answer> restricted = scan.restrictAnswer(scans.get(index));
+                    restricted.ifPresent(answer -> cache.putScan(scan, AnswerSummary.summarizeAnswer(answer)));
+                    skippedQueryCount += restricted.isEmpty() ? 1 : 0;
                 }
             } catch (ApiException exception) {
                 failures.add("The scan failed: " + exception.getMessage());
             }
         }
-        return failures;
+        return new ScanGaps(failures, skippedQueryCount);
     }
 
     /** The queries of a batch share the limits of neighbours and of hits, which must also cover appended rows. */
@@ -194,4 +198,7 @@ public record AnswerCheck(
     private static QueryRequest getRequest(QueryOutcome outcome) {
         return outcome.arrival().query().request();
     }
+
+    /** {@code failures} has a message for each batch that failed. */
+    private record ScanGaps(List<String> failures, int skippedQueryCount) {}
 }

@@ -31,8 +31,13 @@ public final class SummaryTable {
         lines.add("workers declared down: %d; leader changes: %d; failed status polls: %d"
                 .formatted(membership.workerDownCount(), membership.leaderChangeCount(), membership.failedPollCount()));
         AnswerCheck check = report.answerCheck();
-        lines.add("compared with a scan: %d distinct queries; %d answers equal, %d different"
-                .formatted(check.distinctQueryCount(), check.matchCount(), check.mismatchCount()));
+        lines.add(
+                "compared with a scan: %d distinct queries; %d answers equal, %d different; %d sampled queries skipped"
+                        .formatted(
+                                check.distinctQueryCount(),
+                                check.matchCount(),
+                                check.mismatchCount(),
+                                check.skippedQueryCount()));
         check.distinctQueryCounts().forEach((version, counts) -> lines.add("  version " + version + ": " + counts));
         RebuildReport rebuild = report.rebuild();
         if (rebuild != null && rebuild.wallSeconds() != null) {

@@ -46,7 +46,7 @@ class AnswerCheckTest {
         Map<String, Integer> counts = Map.of("knn", 1, "radius", 1, "cube", 1, "partial_box", 1);
 
         assertThat(checkAnswers(8, _ -> TestOutcomes.createAnswer(2)))
-                .isEqualTo(new AnswerCheck(8, 0, 0, 8, Map.of(1L, counts, 2L, counts), List.of()));
+                .isEqualTo(new AnswerCheck(8, 0, 0, 0, 8, Map.of(1L, counts, 2L, counts), List.of()));
     }
 
     @Test
@@ -113,6 +113,7 @@ class AnswerCheckTest {
                 checkAnswers(200, _ -> new Answer(2, new long[] {10, 11, 12, 3}, new double[] {0, 0, 0, 0.25}, 0));
 
         assertThat(check.distinctQueryCounts().get(1L)).containsOnlyKeys("radius", "cube", "partial_box");
+        assertThat(check.skippedQueryCount()).isEqualTo(97);
     }
 
     @Test
@@ -121,7 +122,7 @@ class AnswerCheckTest {
             throw new ApiException(ErrorCode.NOT_FOUND, "not retained");
         });
 
-        assertThat(check).isEqualTo(new AnswerCheck(0, 0, 1, 0, Map.of(), List.of("The scan failed: not retained")));
+        assertThat(check).isEqualTo(new AnswerCheck(0, 0, 1, 0, 0, Map.of(), List.of("The scan failed: not retained")));
     }
 
     private AnswerCheck checkAnswers(int sampleSize, Function<QueryRequest, Answer> scan) {
