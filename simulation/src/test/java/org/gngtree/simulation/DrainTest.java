@@ -3,13 +3,17 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Drains a worker that holds files of an open import or a running build. */
@@ -74,6 +78,35 @@ class DrainTest {
             cluster.getNodes().forEach(cluster::startNode);
             scripted.convergence.awaitNodes();
             drainWorker(index.replicas().getFirst());
+        });
+    }
+
+    /** An attempt waits in a paused node while its repetition drains the worker, and the operator ends that drain. The API allows the late effect only without a key. */
+    @ParameterizedTest
+    @CsvSource({"drain-key, false", ", true"})
+    void lateAttemptDoesNotDrainAgainIfItHasAKey(String key, boolean isDrainingAfterwards) {
+        scripted.runUnchecked(() -> {
+            SimulatedNode relay = cluster.getNode("worker-1");
+            relay.getMachine().getProcess().pauseProcess();
+            CompletableFuture<Void> lateAttempt =
+                    scripted.client.startTask(() -> scripted.client.callNode(relay, api -> {
+                        api.setDraining("worker-0", true, key);
+                        return true;
+                    }));
+            scripted.client.sleep(Duration.ofMillis(1));
+            for (boolean draining : List.of(true, false)) {
+                scripted.client.callNode(cluster.getNode("worker-2"), api -> {
+                    api.setDraining("worker-0", draining, draining ? key : "undrain-key");
+                    return true;
+                });
+            }
+            assertThat(lateAttempt).isNotDone();
+
+            relay.getMachine().getProcess().resumeProcess();
+            lateAttempt.join();
+
+            assertThat(cluster.getCommittedCatalog().requireMember("worker-0").draining())
+                    .isEqualTo(isDrainingAfterwards);
         });
     }
 
