@@ -80,7 +80,7 @@ final class ClusterCommands {
             name = "status",
             description = "Show the nodes and their processes.",
             footer = "A node is 'ready', 'joining' if it answers but has not caught up, 'unresponsive' if its process"
-                    + " does not answer within 3 s, or 'down' without a process.")
+                    + " is paused or does not answer within 30 s, or 'down' without a process.")
     void showCluster(
             @Option(names = "--directory", required = true, paramLabel = "D", description = DIRECTORY_DESCRIPTION)
                     Path directory)

@@ -11,6 +11,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,7 +38,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster whose nodes are detached processes on this machine, with all its files in one directory. */
 public final class LoopbackCluster implements AutoCloseable {
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    /** A node that neither answers nor uses a processor for so long is paused. */
+    private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(3);
+
+    /** On an overloaded machine, the first request of this process alone can take many seconds. */
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(30);
+
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration UNLOCK_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
@@ -155,8 +166,13 @@ public final class LoopbackCluster implements AutoCloseable {
 
     private LoopbackStatus.Node getNodeStatus(int nodeIndex) {
         NodeProcess process = nodes.get(nodeIndex);
-        Long pid = process.findProcess().map(ProcessHandle::pid).orElse(null);
-        NodeStatus reply = pid == null && !process.isDataDirectoryInUse() ? null : requestNodeStatus(nodeIndex);
+        Optional<ProcessHandle> handle = process.findProcess();
+        Long pid = handle.map(ProcessHandle::pid).orElse(null);
+        NodeStatus reply = pid == null && !process.isDataDirectoryInUse()
+                ? null
+                : awaitNodeStatus(
+                        nodeIndex,
+                        () -> handle.flatMap(running -> running.info().totalCpuDuration()));
         State state;
         if (reply == null) {
             state = pid == null ? State.DOWN : State.UNRESPONSIVE;
@@ -175,6 +191,33 @@ public final class LoopbackCluster implements AutoCloseable {
                 process.getDataDirectory().toString(),
                 process.getLogFile().toString(),
                 reply == null ? null : reply.release());
+    }
+
+    /** Waits for the node's reply while the processor time from {@code readCpuTime} advances. */
+    private @Nullable NodeStatus awaitNodeStatus(int nodeIndex, Supplier<Optional<Duration>> readCpuTime) {
+        FutureTask<@Nullable NodeStatus> request = new FutureTask<>(() -> requestNodeStatus(nodeIndex));
+        Thread.startVirtualThread(request);
+        try {
+            while (true) {
+                Optional<Duration> cpuTime = readCpuTime.get();
+                try {
+                    return request.get(PAUSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+                } catch (TimeoutException _) {
+                    if (readCpuTime.get().equals(cpuTime)) {
+                        return null;
+                    }
+                }
+            }
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof RuntimeException failure
+                    ? failure
+                    : new IllegalStateException(exception);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return null;
+        } finally {
+            request.cancel(true);
+        }
     }
 
     private @Nullable NodeStatus requestNodeStatus(int nodeIndex) {
