@@ -25,8 +25,8 @@ final class InputOptions {
             names = "--vector-column",
             split = ",",
             paramLabel = "NAME",
-            description = "The columns, JSON fields or HDF5 dataset that form the vector. Default: the dataset's or, at"
-                    + " first, the only list column or else all columns.")
+            description = "The columns, JSON fields or HDF5 dataset that form the vector. Default: the dataset's, or"
+                    + " those that the first import proposes.")
     List<String> vectorColumns = new ArrayList<>();
 
     @Option(

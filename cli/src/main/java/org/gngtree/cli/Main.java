@@ -34,7 +34,7 @@ import picocli.CommandLine.ScopeType;
                     + " arguments.",
             "Commands that reach a cluster read its token from GNGTREE_TOKEN. They move to the next endpoint"
                     + " after a connection error, a 503, or 2 s without a sign of progress, and fail at once if every"
-                    + " endpoint refuses the first connection. A live node gets 2 minutes per request, and unlimited time"
+                    + " endpoint refuses the first connection. A live node gets 2 minutes per request, which it can extend"
                     + " for 'dataset generate', --on-workers, 'verify' and 'scan'. All attempts of a write share one"
                     + " idempotency key, so it takes effect once.",
             "GNGTREE_JAVA_OPTIONS adds JVM options, such as -Xmx8g."

@@ -142,6 +142,29 @@ class CandidatesTest {
         });
     }
 
+    /** The timeout of a candidate list is 100 s, but G2 bounds this failure by 30 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 1600})
+    void failsWithinThirtySecondsWithoutAReachableReplica(int vectorCount) {
+        float[][] vectors = new float[vectorCount][];
+        Arrays.setAll(vectors, index -> ALL_ROWS[index % ALL_ROWS.length]);
+        CandidatesRequest request = groupBy("case").setVectors(vectors).build();
+        scenario.runChecks(this::importRows, () -> {
+            scenario.cluster
+                    .listNodes(SimulatedNode::isWorker)
+                    .forEach(worker -> worker.getMachine().getProcess().pauseProcess());
+            long startNanos = scenario.cluster.getLoop().getNowNanos();
+
+            assertThatThrownBy(() -> scenario.client.callNode(
+                            scenario.cluster.getNode("coordinator-0"), api -> api.findCandidates(DATASET, request)))
+                    .extracting("code")
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+
+            assertThat(Duration.ofNanos(scenario.cluster.getLoop().getNowNanos() - startNanos))
+                    .isLessThanOrEqualTo(Duration.ofMillis(30_100));
+        });
+    }
+
     @Test
     void laggingNodeAcceptsTheColumnOfAnAcknowledgedImport() {
         scenario.runChecks(this::importRows, () -> {

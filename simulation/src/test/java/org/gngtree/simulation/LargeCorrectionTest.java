@@ -135,7 +135,7 @@ class LargeCorrectionTest {
 
             assertThatThrownBy(() -> scenario.updatePerson("old", PERSON, PERSON))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_TOO_LARGE)
-                    .hasMessageContaining("1,000 bytes on average");
+                    .hasMessageContaining("1048 bytes on average");
 
             assertThat(scenario.listEdits()).isEmpty();
             assertThat(scenario.updatePerson("rare", PERSON, PERSON).updatedRowCount())

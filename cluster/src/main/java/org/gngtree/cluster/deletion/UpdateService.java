@@ -115,7 +115,8 @@ public final class UpdateService {
                         ErrorCode.REQUEST_TOO_LARGE,
                         "set has " + valueBytes + " bytes for " + match.rows().rowCount() + " of the rows from id "
                                 + chunk.firstId() + " to " + chunk.getLastId()
-                                + ", but a row's label and attributes may take 1,000 bytes on average; shorten the values or match fewer rows");
+                                + ", but a row's label and attributes may take " + ColumnSizes.MAX_MEAN_ROW_BYTES
+                                + " bytes on average; shorten the values or match fewer rows");
             }
             if (!ColumnSizes.canSplitChunks(catalog)
                     && committer
