@@ -18,7 +18,7 @@ Rows that are sent after the edit has begun are new rows. So are those of an imp
 | **Abort only on a match** | Chosen. That program now gets 409, and should use `replace_by` |
 
 **Fix for removed files.** No exact answer exists: it needs either the file's values or the filter, and both must be erased. So each edit marks the removed files that it could not examine
-as `removed_before_edit`, which survives an export. A copy of such a file is refused, and the message names `--skip-imported` and `--allow-duplicates`. A copy with other columns is an edited one, and is appended.
+as `removed_before_edit`, which survives an export. A copy of such a file is refused, and the message names `--skip-imported` and `--allow-duplicates`. That includes [a copy with other columns](K1013-removed-file-with-other-columns.md).
 Skipping the file instead was rejected: most such files have no matching row, and their import would succeed without them. The mark needs feature level 2.
 
 **Cost.** Each edit reads the column files of the open imports, and gets 503 while one of them has no reachable replica; the message names the import to abort. An import stays aborted if its edit then fails with 503.

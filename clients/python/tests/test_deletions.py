@@ -1,12 +1,17 @@
 """Deletions of rows."""
 
 import datetime
+import enum
 import io
+import subprocess
 from unittest.mock import Mock
 
+import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
+from conftest import run_gngtree
 
 from gngtree import ApiError, Deletion, NotFoundError, Update
 from gngtree._deletions import delete_rows
@@ -94,3 +99,53 @@ def test_operand_that_does_not_iterate_over_its_values_is_refused(new_dataset, o
 
     for values in (pd.Series(["a"]), pa.array(["a"]), iter(["a"]), {"a": 1}.keys()):
         assert new_dataset.delete_rows({"person": {"not_in": values}}, dry_run=True).deleted_row_count == 1
+
+
+class Finger(str, enum.Enum):
+    THUMB = "thumb"
+    INDEX = "index"
+
+
+def test_string_enum_is_stored_and_selected_by_its_value(new_dataset):
+    new_dataset.import_rows([[0.5], [1.5], [2.5]], attributes={"finger": [Finger.THUMB, Finger.INDEX, Finger.INDEX]})
+
+    assert new_dataset.get_attributes(0) == {"finger": "thumb"}
+    assert new_dataset.delete_rows({"finger": {"not_in": [Finger.INDEX]}}).deleted_row_count == 1
+
+
+def test_nanoseconds_are_kept_by_every_kind_of_column(new_dataset):
+    texts = ["1969-12-31T13:05:00.123456789Z", "2020-01-31T00:00:00.000000001Z"]
+    times = np.array([text.removesuffix("Z") for text in texts], "datetime64[ns]")
+    zoned_columns = [pl.Series(times).dt.replace_time_zone("UTC"), pd.Series(times).dt.tz_localize("UTC")]
+    columns = [times, pl.Series(times), pd.Series(times), pa.array(times), *zoned_columns]
+    for column in columns:
+        new_dataset.import_rows([[0.5], [1.5]], attributes={"taken:string": column})
+
+    row_count = len(texts) * len(columns)
+    assert [new_dataset.get_attributes(row)["taken"] for row in range(row_count)] == texts * len(columns)
+    for column in zoned_columns:
+        assert new_dataset.delete_rows({"taken": {"in": column}}, dry_run=True).deleted_row_count == row_count
+
+
+@pytest.mark.parametrize("returning_name", ["a.parquet", "copy.parquet"])
+@pytest.mark.usefixtures("environment")
+def test_removed_file_is_refused_after_an_edit_whatever_its_columns(new_dataset, tmp_path, capfd, returning_name):
+    def import_file(name, *options):
+        run_gngtree("dataset", "import", new_dataset.name, tmp_path / name, *options)
+
+    frame = pd.DataFrame({"vector": [[0.5], [1.5]], "person": ["a", "b"], "finger": [1, 2]})
+    frame.to_parquet(tmp_path / "a.parquet")
+    frame.to_parquet(tmp_path / "copy.parquet", compression="gzip")
+    frame.assign(vector=[[2.5], [3.5]]).to_parquet(tmp_path / "b.parquet")
+    frame.assign(vector=[[4.5], [5.5]], person="c").to_parquet(tmp_path / "c.parquet")
+    import_file("a.parquet", "--attribute-column", "person")
+    import_file("b.parquet")
+    run_gngtree("dataset", "remove-file", new_dataset.name, "--id", 1)
+    new_dataset.delete_rows(PERSON_FILTER)
+    import_file("c.parquet", "--attribute-column", "finger")
+
+    with pytest.raises(subprocess.CalledProcessError):
+        import_file(returning_name)
+
+    assert "was removed before a deletion" in capfd.readouterr().err
+    assert new_dataset.delete_rows(PERSON_FILTER, dry_run=True).deleted_row_count == 0

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, Protocol
 
 from ._dates import has_date_form
 from ._records import AttributeValue, DatasetStatus, JsonObject
-from ._values import encode_value, normalize_value
+from ._values import encode_value, list_values, normalize_value
 
 _SAMPLE_ROW_COUNT = 10_000
 
@@ -89,8 +89,7 @@ def _infer_type(name: str, values: Any) -> str:
 
 def _list_values(values: Any, start: int, end: int) -> list[object]:
     """Avoids np.asarray, which converts integers to float64 if one of them is null."""
-    part = getattr(values, "iloc", values)[start:end]
-    return list(part.to_pylist() if hasattr(part, "to_pylist") else part)
+    return list_values(getattr(values, "iloc", values)[start:end])
 
 
 def _describe_cell(name: str, row: int) -> str:

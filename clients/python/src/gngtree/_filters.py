@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from ._records import AttributeValue, DatasetStatus
-from ._values import encode_value
+from ._values import encode_value, list_values
 
 Filter = Mapping[str, Any]
 
@@ -66,7 +66,7 @@ def _list_operands(node: Iterable[object], path: str) -> list[object]:
     """Refuses an iterable that would yield other values than its contents, since `not_in` then matches every row."""
     if isinstance(node, IOBase):
         raise TypeError(f"{path} is a file, whose lines end with a line break; pass read().splitlines()")
-    values = list(node.to_pylist() if hasattr(node, "to_pylist") else node)
+    values = list_values(node)
     if not values and isinstance(node, Iterator):
         raise ValueError(f"{path} is an iterator without values, which an earlier call may have exhausted; pass a list")
     return values

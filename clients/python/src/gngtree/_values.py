@@ -2,7 +2,8 @@
 
 import datetime
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from typing import Any
 
 import numpy as np
 
@@ -15,13 +16,32 @@ _MAX_EXACT_FLOAT = 2**53 - 1
 _INTEGER_RANGE = range(-(2**63), 2**63)
 
 
+class _NanosecondTimestamp(datetime.datetime):
+    """Has the nanoseconds within its microsecond, like the timestamp of pandas."""
+
+    nanosecond = 0
+
+
+def list_values(values: Iterable[object]) -> list[object]:
+    """Returns the elements of a column or a collection. Polars would cut its timestamps to microseconds."""
+    column: Any = values
+    if hasattr(column, "to_pylist"):
+        return list(column.to_pylist())
+    if getattr(getattr(column, "dtype", None), "time_unit", None) == "ns":
+        return [
+            time if time is None else _add_nanosecond(time, nanoseconds % 1000)
+            for time, nanoseconds in zip(column.dt.truncate("1us"), column.dt.nanosecond(), strict=True)
+        ]
+    return list(values)
+
+
 def normalize_value(value: object, describe_location: Callable[[], str]) -> Scalar:
     """Applies the rules that hold for every column type. Only a timestamp that is not at midnight stays a datetime."""
     if isinstance(value, np.generic):
-        # A datetime64 of nanoseconds would become an integer.
-        value = (value.astype("datetime64[us]") if isinstance(value, np.datetime64) else value).item()
+        value = _convert_datetime64(value) if isinstance(value, np.datetime64) else value.item()
     if isinstance(value, str):
-        return value
+        # The text of a subclass, such as an enum, can differ from its value.
+        return str.__str__(value)
     if isinstance(value, bool | uuid.UUID):
         return str(value).lower()
     if isinstance(value, int) and int(value) in _INTEGER_RANGE:
@@ -31,7 +51,7 @@ def normalize_value(value: object, describe_location: Callable[[], str]) -> Scal
     # pandas stores integers as float64 once one is missing.
     if isinstance(value, float) and value.is_integer() and abs(value) <= _MAX_EXACT_FLOAT:
         return int(value)
-    if isinstance(value, datetime.datetime) and value.time() == datetime.time():
+    if isinstance(value, datetime.datetime) and value.time() == datetime.time() and not _get_nanosecond(value):
         return value.date()
     if isinstance(value, datetime.date):
         return value
@@ -69,10 +89,31 @@ def _format_timestamp(value: datetime.datetime) -> str:
     has_zone = value.utcoffset() is not None
     time = value.astimezone(datetime.timezone.utc).replace(tzinfo=None) if has_zone else value
     text = time.isoformat(timespec="seconds")
-    fraction = f"{time.microsecond * 1000 + getattr(time, 'nanosecond', 0):09}"
+    fraction = f"{time.microsecond * 1000 + _get_nanosecond(value):09}"
     # Instant writes groups of three digits.
     fraction = fraction.removesuffix("000").removesuffix("000").removesuffix("000")
     return text + ("." + fraction if fraction else "") + "Z"
+
+
+def _convert_datetime64(value: np.datetime64) -> object:
+    """`item` alone returns an integer for a unit below microseconds."""
+    microseconds = value.astype("datetime64[us]")
+    time = microseconds.item()
+    if not isinstance(time, datetime.datetime):
+        return time
+    return _add_nanosecond(time, int((value - microseconds) // np.timedelta64(1, "ns")))
+
+
+def _add_nanosecond(time: datetime.datetime, nanosecond: int) -> datetime.datetime:
+    if not nanosecond:
+        return time
+    timestamp = _NanosecondTimestamp.combine(time.date(), time.timetz())
+    timestamp.nanosecond = nanosecond
+    return timestamp
+
+
+def _get_nanosecond(time: datetime.datetime) -> int:
+    return getattr(time, "nanosecond", 0)
 
 
 def _is_null(value: object) -> bool:

@@ -3,7 +3,6 @@ package org.gngtree.api;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.LocalDate;
-import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -45,24 +44,32 @@ public record Filter(@JsonValue JsonNode json) {
         return text == null ? null : fromJson(text);
     }
 
-    /** Converts nested maps and collections of strings, integers, booleans and {@link LocalDate}s. A timestamp becomes the text that a string column stores. */
+    /** Converts nested maps, collections and arrays of filters and values, such as strings, integers and {@link LocalDate}s. Each value becomes what an import stores for it. */
     public static Filter fromMap(Map<String, ?> conditions) {
-        return new Filter(ApiJson.MAPPER.valueToTree(encodeTimestamps(conditions)));
+        return new Filter(ApiJson.MAPPER.valueToTree(encodeOperands(conditions)));
     }
 
-    private static @Nullable Object encodeTimestamps(@Nullable Object node) {
+    private static @Nullable Object encodeOperands(@Nullable Object node) {
         if (node instanceof Map<?, ?> map) {
             Map<Object, @Nullable Object> encoded = new LinkedHashMap<>();
-            map.forEach((name, value) -> encoded.put(name, encodeTimestamps(value)));
+            map.forEach((name, value) -> encoded.put(name, encodeOperands(value)));
             return encoded;
         } else if (node instanceof Collection<?> values) {
-            return values.stream()
-                    .<@Nullable Object>map(Filter::encodeTimestamps)
-                    .toList();
+            return values.stream().<@Nullable Object>map(Filter::encodeOperands).toList();
         } else if (node instanceof Object[] values) {
-            return encodeTimestamps(Arrays.asList(values));
+            return encodeOperands(Arrays.asList(values));
+        } else if (node instanceof Boolean
+                || node instanceof Filter
+                || node instanceof JsonNode
+                || node instanceof long[]
+                || node instanceof int[]) {
+            return node;
         }
-        return node instanceof Temporal ? AttributeScalars.encodeValue(node) : node;
+        try {
+            return AttributeScalars.encodeValue(node);
+        } catch (IllegalArgumentException problem) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "a value of the filter " + problem.getMessage(), problem);
+        }
     }
 
     public static Filter createEqual(String column, Object value) {

@@ -6,15 +6,19 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 
 import java.util.List;
 import java.util.Map;
+import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.CommitRequest;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.Deletion;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.FileState;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.api.MatchedFile;
 import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.Chunk;
@@ -153,6 +157,56 @@ class FileStateTest {
             scenario.deletePersons("p1");
 
             client.tryWithRetries("commit", ErrorCode.CONFLICT, api -> api.commitImport(importId, 1));
+
+            assertThat(scenario.getStatus().rowCount()).isEqualTo(2 * FILE_ROW_COUNT);
+        });
+    }
+
+    @Test
+    void fileOfAnImportThatADeletionHasAbortedIsRefused() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, 3);
+            scenario.addRows(1, _ -> "p1");
+            scenario.addRows(1, _ -> "other");
+            scenario.uploadFile("retake.csv", 3 * FILE_ROW_COUNT, 1, null);
+            scenario.deletePersons("p1");
+
+            ImportRequest request = new ImportRequest(
+                    scenario.getStatus().dimension(),
+                    0,
+                    null,
+                    Map.of("renamed.csv", "rows from " + 3 * FILE_ROW_COUNT, "later.csv", "other rows"),
+                    false);
+            assertThatThrownBy(() -> client.callWithRetries("begin", api -> api.beginImport(DATASET, request, "again")))
+                    .hasMessageContaining("renamed.csv: a deletion or correction has matched rows of this file");
+            assertThat(scenario.sendFile("other.csv", 3 * FILE_ROW_COUNT + CHUNK_ROW_COUNT, 1)
+                            .rowCount())
+                    .isEqualTo(2 * FILE_ROW_COUNT + CHUNK_ROW_COUNT);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K1014: at feature level 1, an aborted import does not keep the contents of its edited files")
+    void fileOfAnImportThatADeletionHasAbortedIsRefusedAtFeatureLevel1() {
+        installedLevels = new FeatureLevels(1, 1);
+        fileOfAnImportThatADeletionHasAbortedIsRefused();
+    }
+
+    @Test
+    void openImportWithAnotherAttributeTypeBlocksNoDeletion() {
+        scenario.scripted.runUnchecked(() -> {
+            int dimension = DeletionScenario.DIMENSION;
+            List<AttributeDefinition> attributes =
+                    List.of(new AttributeDefinition("person", AttributeDefinition.Type.INTEGER));
+            ImportRequest request = new ImportRequest(dimension, 0, null, Map.of(), false)
+                    .withSchema(new DatasetSchema(dimension, List.of(), null, attributes, false));
+            long importId = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, "integers"))
+                    .id();
+            ChunkColumns columns = new ChunkColumns(null, Map.of("person", List.of(1L)));
+            client.runWithRetries("columns", api -> api.uploadColumns(importId, 0, columns));
+            importFiles(0, 3);
+
+            scenario.deletePersons("p1");
 
             assertThat(scenario.getStatus().rowCount()).isEqualTo(2 * FILE_ROW_COUNT);
         });

@@ -64,6 +64,15 @@ public record DatasetInput(
         return listIdentities(_ -> true);
     }
 
+    /** Returns the content prefixes of the files whose copies a commit skips or refuses. */
+    public Set<String> listHeldContents() {
+        return listIdentities().stream()
+                .filter(file -> !file.removed())
+                .flatMap(file -> Stream.ofNullable(file.fingerprint()))
+                .map(FileIdentity::getContentPrefix)
+                .collect(Collectors.toSet());
+    }
+
     /** Like {@link #listIdentities()}, but decodes only the merged files that pass {@code filter}. */
     List<FileIdentity> listIdentities(Predicate<MergedFiles> filter) {
         SortedMap<Long, FileIdentity> identities = new TreeMap<>();

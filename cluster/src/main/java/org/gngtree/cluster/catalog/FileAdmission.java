@@ -146,8 +146,10 @@ final class FileAdmission {
 
     /** Returns whether {@code file} is appended. */
     private boolean admitFile(FileIdentity file) {
-        List<FileIdentity> equalFiles = listKeys(file).stream()
+        List<FileIdentity> revisions = listKeys(file).stream()
                 .flatMap(key -> filesByKey.getOrDefault(key, List.of()).stream())
+                .toList();
+        List<FileIdentity> equalFiles = revisions.stream()
                 .filter(known -> !replacedFileIds.contains(known.id()))
                 .toList();
         List<FileIdentity> heldFiles = equalFiles.stream()
@@ -177,20 +179,23 @@ final class FileAdmission {
                     equalFiles.getFirst().id()));
             return false;
         }
+        // Other columns do not show that a file lacks the edited rows, unless a later revision has been examined since.
+        Comparator<FileIdentity> idOrder = Comparator.comparingLong(FileIdentity::id);
+        revisions.stream().max(idOrder).ifPresent(latest -> checkReturn(file, latest));
         equalFiles.stream()
-                .max(Comparator.comparingLong(FileIdentity::id))
-                .ifPresent(removed -> checkReturn(file, removed));
+                .filter(known -> hasSameBytes(file, known) || isCopy(file, known))
+                .max(idOrder)
+                .ifPresent(latest -> checkReturn(file, latest));
         indexFile(file);
         return true;
     }
 
-    /** Throws if {@code file} could restore what an edit was meant to delete or correct in {@code removed}. Other columns make it an edited copy. */
+    /** Throws if {@code file} could restore what an edit was meant to delete or correct in {@code removed}. */
     private void checkReturn(FileIdentity file, FileIdentity removed) {
-        if (removed.state() == FileState.REMOVED_BEFORE_EDIT
-                && (file.columnDigest() == null || removed.columnDigest() == null || hasSameColumns(file, removed))) {
+        if (removed.state() == FileState.REMOVED_BEFORE_EDIT) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
-                    "%s: equals file %d of dataset %s. That file %s. Pass --skip-imported to omit it. To append these rows nevertheless, %s"
+                    "%s: has the vectors of file %d of dataset %s. That file %s. Pass --skip-imported to omit it. To append these rows nevertheless, %s"
                             .formatted(
                                     file.name(),
                                     removed.id(),
@@ -224,8 +229,12 @@ final class FileAdmission {
         return removed.acceptsCorrectedCopy()
                 && file.columnDigest() != null
                 && !isCopy(file, removed)
-                && (file.fingerprint() == null
-                        || !listKeys(removed).contains(FileIdentity.getContentPrefix(file.fingerprint())));
+                && !hasSameBytes(file, removed);
+    }
+
+    private static boolean hasSameBytes(FileIdentity file, FileIdentity known) {
+        return file.fingerprint() != null
+                && listKeys(known).contains(FileIdentity.getContentPrefix(file.fingerprint()));
     }
 
     /** Without digests or the same chunk boundaries, only the row counts can contradict the equal fingerprints. */

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -204,15 +205,28 @@ public record Import(
     }
 
     Import closeAsAborted(@Nullable String reason) {
-        return closeAs(State.ABORTED, reason, null, null);
+        return closeAsAborted(reason, List.of());
+    }
+
+    /** Keeps {@code editedContents} for {@link #listEditedContents}. They replace the file names, which can be personal data. */
+    Import closeAsAborted(@Nullable String reason, List<String> editedContents) {
+        SortedMap<String, String> fingerprints = TreePMap.fromSortedMap(new TreeMap<>(
+                editedContents.stream().distinct().collect(Collectors.toMap(content -> content, content -> content))));
+        return closeAs(State.ABORTED, new SourceFiles(fingerprints, false, false, false), reason, null, null);
+    }
+
+    /** Returns the content prefixes of the files for whose stored rows an edit has aborted this import. */
+    public Set<String> listEditedContents() {
+        return state == State.ABORTED ? files.fingerprints().keySet() : Set.of();
     }
 
     Import closeAsCommitted(@Nullable Integer chunkCount, @Nullable List<MatchedFile> matches) {
-        return closeAs(State.COMMITTED, null, chunkCount, matches);
+        return closeAs(State.COMMITTED, SourceFiles.NONE, null, chunkCount, matches);
     }
 
     private Import closeAs(
             State finalState,
+            SourceFiles keptFiles,
             @Nullable String reason,
             @Nullable Integer chunkCount,
             @Nullable List<MatchedFile> matches) {
@@ -221,7 +235,7 @@ public record Import(
                 dataset,
                 dimension,
                 maxChunkRowCount,
-                SourceFiles.NONE,
+                keptFiles,
                 finalState,
                 TreePMap.empty(),
                 TreePMap.empty(),

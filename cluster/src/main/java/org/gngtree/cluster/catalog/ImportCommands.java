@@ -315,10 +315,18 @@ public final class ImportCommands {
         }
     }
 
-    /** Discards an open import. Only the cluster gives a {@code reason}. */
-    public record AbortImport(long importId, @Nullable String reason) implements Command {
+    /** Discards an open import. Only the cluster gives a {@code reason}. See {@link Import#listEditedContents} for the last parameter. */
+    public record AbortImport(
+            long importId,
+            @Nullable String reason,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable List<String> editedContents)
+            implements Command {
         public AbortImport(long importId) {
             this(importId, null);
+        }
+
+        public AbortImport(long importId, @Nullable String reason) {
+            this(importId, reason, null);
         }
 
         @Override
@@ -327,7 +335,8 @@ public final class ImportCommands {
                 Import openImport = editor.getBase().requireOpenImport(importId);
                 openImport.chunks().values().forEach(chunk -> editor.removeBlob(chunk.blobName()));
                 openImport.labels().values().forEach(labels -> editor.removeBlob(labels.blobName()));
-                editor.putImport(openImport.closeAsAborted(reason));
+                editor.putImport(
+                        openImport.closeAsAborted(reason, Objects.requireNonNullElse(editedContents, List.of())));
             }
             return 0;
         }

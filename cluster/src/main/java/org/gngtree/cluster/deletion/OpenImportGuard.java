@@ -3,8 +3,6 @@ package org.gngtree.cluster.deletion;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.Filter;
@@ -13,6 +11,7 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.query.FilterParser;
 
@@ -27,16 +26,27 @@ record OpenImportGuard(CatalogClient catalogClient, RowMatcher matcher) {
         Dataset dataset = catalog.requireDataset(datasetName);
         for (Import source : catalog.imports().values()) {
             // A closed import has no column files.
-            if (!source.dataset().equals(datasetName) || source.labels().isEmpty()) {
+            if (!source.dataset().equals(datasetName)
+                    || source.labels().isEmpty()
+                    || !hasValidSchema(catalog, source)) {
                 continue;
             }
             try {
-                if (!matcher.filterChunks(
+                Set<String> matchedNames = matcher.filterChunks(
                                 catalog,
                                 listNewChunks(dataset, source),
                                 FilterParser.parseFilter(filter, dataset.getSchema()))
-                        .isEmpty()) {
-                    catalogClient.submitCommand(new ImportCommands.AbortImport(source.id(), ABORT_REASON));
+                        .keySet();
+                if (!matchedNames.isEmpty()) {
+                    List<String> editedContents = source.labels().values().stream()
+                            .filter(columns -> matchedNames.contains(columns.blobName()))
+                            .flatMap(columns -> findContent(source, columns).stream())
+                            .distinct()
+                            .toList();
+                    catalogClient.submitCommand(new ImportCommands.AbortImport(
+                            source.id(),
+                            ABORT_REASON,
+                            catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? editedContents : null));
                 }
             } catch (ApiException error) {
                 if (catalogClient.readLatest().requireImport(source.id()).state() != Import.State.OPEN) {
@@ -52,22 +62,33 @@ record OpenImportGuard(CatalogClient catalogClient, RowMatcher matcher) {
         return true;
     }
 
+    /** An import whose schema contradicts the dataset's can never commit, and the filter does not apply to its columns. */
+    private static boolean hasValidSchema(Catalog catalog, Import source) {
+        try {
+            source.computeDatasetSchema(catalog);
+            return true;
+        } catch (ApiException _) {
+            return false;
+        }
+    }
+
+    /** Returns the content prefix of the file that {@code columns} belong to. */
+    private static Optional<String> findContent(Import source, Import.Part columns) {
+        return Optional.ofNullable(source.chunks().get(columns.index()))
+                .map(Import.Part::fileName)
+                .map(name -> source.files().fingerprints().get(name))
+                .map(FileIdentity::getContentPrefix);
+    }
+
     /** Returns the stored column files as chunks, without those of files whose bytes the dataset holds, which the commit never appends. */
     private static List<Chunk> listNewChunks(Dataset dataset, Import source) {
         Set<String> heldContents = source.files().allowsDuplicates()
                         || source.files().fingerprints().isEmpty()
                         || Boolean.TRUE.equals(source.files().replacesFiles())
                 ? Set.of()
-                : dataset.input().listIdentities().stream()
-                        .filter(file -> !file.removed())
-                        .flatMap(file -> Stream.ofNullable(file.fingerprint()))
-                        .map(FileIdentity::getContentPrefix)
-                        .collect(Collectors.toSet());
+                : dataset.input().listHeldContents();
         return source.labels().values().stream()
-                .filter(columns -> Optional.ofNullable(source.chunks().get(columns.index()))
-                        .map(Import.Part::fileName)
-                        .map(name -> source.files().fingerprints().get(name))
-                        .map(FileIdentity::getContentPrefix)
+                .filter(columns -> findContent(source, columns)
                         .filter(heldContents::contains)
                         .isEmpty())
                 // The filter reads only the column file, and the rows may not be stored yet.

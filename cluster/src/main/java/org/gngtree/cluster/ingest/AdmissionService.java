@@ -1,9 +1,13 @@
 package org.gngtree.cluster.ingest;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.MatchedFile;
 import org.gngtree.cluster.catalog.Catalog;
@@ -23,6 +27,29 @@ public final class AdmissionService {
     /** Returns the files that an import can repeat, with their states. */
     public List<FileIdentity> listIdentities(Dataset dataset) {
         return edits.createFileStates(dataset.input()).listRepeatableIdentities();
+    }
+
+    /** Throws if the new import {@code source} has a file whose earlier import an edit has aborted, since it would restore the edited rows. */
+    static void checkEditedFiles(Catalog catalog, Import source) {
+        Dataset target = catalog.datasets().get(source.dataset());
+        Set<String> editedContents = catalog.imports().values().stream()
+                .filter(earlier -> earlier.dataset().equals(source.dataset()))
+                .flatMap(earlier -> earlier.listEditedContents().stream())
+                .collect(Collectors.toCollection(HashSet::new));
+        if (target == null || editedContents.isEmpty() || source.files().allowsDuplicates()) {
+            return;
+        }
+        editedContents.removeAll(target.input().listHeldContents());
+        source.files().fingerprints().forEach((name, fingerprint) -> {
+            if (editedContents.contains(FileIdentity.getContentPrefix(fingerprint))) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        name
+                                + ": a deletion or correction has matched rows of this file while it was being imported, and has"
+                                + " aborted that import. Edit those rows in the file. To append them nevertheless, "
+                                + FileIdentity.FORCED_IMPORT_ADVICE);
+            }
+        });
     }
 
     /** Throws if a file of the open import {@code source} conflicts with the dataset. Leaves an incomplete import to the command. */

@@ -78,6 +78,12 @@ public final class ImportService {
                     "the file names and fingerprints take " + compressedBytes + " bytes when compressed; the limit is "
                             + MAX_COMPRESSED_REQUEST_BYTES + ", so import fewer files at a time");
         }
+        if (!command.files().fingerprints().isEmpty()) {
+            Catalog catalog = catalogClient.readLatest();
+            if (command.findImport(catalog).isEmpty()) {
+                AdmissionService.checkEditedFiles(catalog, command.createImport(0));
+            }
+        }
         Import opened = abortIfReadersChanged(openImport(
                 ClientRequest.create(requestId, listParameters(request, command).toArray()), command));
         // A key of catalog format 4 or older has no digest of these parameters.
