@@ -1,24 +1,39 @@
 # K772: smaller faults of the dashboard, commands and exports
 
-**Open.** Found by an independent tester (dashboard). No fix was attempted.
+Found by independent model testers; those outside the dashboard were seen once, without a script. Each test below failed before its fix.
 
-| Fault | Test, expected to fail |
-|---|---|
-| "Group by" resets to `label` after a visit to another dataset, because `setQueryTarget` replaces the options and nothing remembers the choice | `PrintFormIT.keepsTheGroupColumnAfterAVisitToAnotherDataset` |
-| The summary says "1 hits" | `QueryFormIT.usesTheSingularForOneHit` |
-| A candidate list does not say that it is cut, even within a tie | None |
-| A dataset without a version cannot be selected, although its unindexed rows can be searched | None |
-| Errors for an uploaded print advise options of the command | None |
-| `1,5` in the field k becomes 15 | None |
-| The datasets' status column is cut off at 1,280 px, and 19-digit integers break across lines | None |
-| A token for other datasets is told that the dataset does not exist | None |
+## Dashboard
 
-Other testers saw these once, and none has a test:
+| Symptom | Cause and fix | Test |
+|---|---|---|
+| "Group by" reset to `label` after a visit to another dataset | Nothing remembered the choice. The page keeps one per dataset | `PrintFormIT.keepsTheGroupColumnAfterAVisitToAnotherDataset` |
+| 20 of 49 candidates were listed, cut within a tie | The page used the API's default limit. It requests 1,000, and says when it gets that many | `marksACandidateListThatReachesItsLimit` |
+| A dataset without a version could not be selected | Only versions had links and attributes | `searchesTheUnindexedRowsOfADatasetWithoutAVersion` |
+| 19-digit integers broke across lines | Every attribute column wrapped. Now only text does | `keepsALargeIntegerOnOneLine` |
+| "1 hits" | One function now forms every count with its noun | `QueryFormIT.usesTheSingularForOneHit` |
+| `1,5` in k became 15 | A number field drops the comma. Both k fields take text, and refuse it | `refusesADecimalCommaInK` |
+| The status column was cut off at 1,280 px | The badges are below the dataset's name | `showsTheDatasetsWithoutHorizontalScrolling` |
+| A token for other datasets was told that the dataset does not exist | The list omits those. The message names both causes | `namesTheTokenAsAPossibleCauseOfAnUnlistedDataset` |
+| Errors for an uploaded print advised `--header` | The readers' advice is for imports. The route replaces it | `VectorFileDecoderTest.advisesNoOptionOfTheCommandLine` |
 
-- An `--on-workers` export to a full disk leaves temporary files and stays open. A killed restore stays open, and its repetition starts over.
-- With the systemd unit's umask, only the workers' user can read their exports. An attribute named `__filename` breaks pandas.
-- By the audit log's documented rule, an attempt that got 403 looks interrupted.
-- A filter with the allowed 100,000 values of ten characters exceeds the 1 MiB body of a query.
-- `http://` against a TLS port prints a parser error that does not name the cause.
-- An import of an array stores null attributes without a message, and an error of a Python import counts rows within a chunk.
-- A leader took 42 s to become ready after 5 s of a full disk. Under a saturating mix, `verify` gave no reply in 70 s.
+## Commands and exports
+
+| Symptom | Cause and fix | Test |
+|---|---|---|
+| An `--on-workers` export to a full disk stayed open | `ENOSPC` gave 503, which every client retries. It gives 409 `insufficient_space`, which ends the export. [K841](K841-late-export-part.md) had already removed the temporary files; finished parts remain | `LateExportWriteTest.fullDirectoryFailsAndEndsTheExport` |
+| Only the workers' user could read an export | The unit's umask was 0077, and is 0027. Data directories keep mode 0700. Copying the directory's mode instead would clear its setgid bit, which the unit may not set | `ReleaseArchiveIT.unitLetsOnlyTheGroupReadAnExport`, which reads the unit but does not run it |
+| An attribute `__filename` broke pandas | Arrow reserves four names. At feature level 2 their fields get another underscore; a restore reads by position | `test_pandas_reads_attributes_whose_names_arrow_reserves` |
+| An attempt that got 403 looked interrupted | Its outcome was only in `refusals.jsonl`. It is also in `changes.jsonl` | `MonitoringTest.logsTheOutcomeOfAnAttemptThatIsForbiddenWhileItRuns` |
+| `http://` on a TLS port gave a parser error | The node sent a TLS alert. It sends a constant 400 that names `https://`, so every client shows it and none retries | `AccessControlTest.explainsARequestWithoutTlsAndDoesNotServeIt` |
+| An array stored null attributes silently | The command prints their names. Python logs them, since a warning could be raised after the commit | `AttributeImportIT.namesTheAttributesThatAMatrixLacks`, `test_logs_the_attributes_that_an_array_lacks` |
+| Python reported "row 400 of chunk 1" | It adds the chunk's first row | `test_refusal_counts_rows_from_the_start_of_the_import` |
+| A slow worker was in `unreachable_nodes`, whose advice is to destroy its disks | Any late reply counted. A node with heartbeats is now in `blocking_nodes` | `ErasureTest.slowWorkerIsNotReportedAsUnreachable` |
+| The archive had nine broken links | It lacked `benchmarks/README.md` | `ReleaseArchiveIT.documentsLinkOnlyToFilesOfTheArchive` |
+
+The manual now has the 8 MiB limit of `--replace-by`. It says "a minute later" of the deletion that follows the rewrite; the 140 s that a tester saw for a whole erasure were not reproduced.
+
+## Not changed
+
+- A killed restore stays open until the idle timeout of 2 minutes, and its repetition starts over. Resuming is not promised, and would keep it open for 6 hours.
+- At dimension 2,048, builds of 98 MB sent 438 to 818 MB for training. This was not examined.
+- The Java client still names a label above 1,024 bytes by its chunk.
