@@ -107,7 +107,7 @@ the restart. The minimum is unchanged. A second reader confirmed that the change
 
 - A missing directory fsync, and torn sectors. The library also skips the real fsync, because only its trace matters.
 - Real packet loss: the proxy sees byte streams, so it imitates the delays and resets that loss causes.
-- Five coordinators, forced recovery, and a coordinator that moves to another address.
+- Forced recovery, and a coordinator that moves to another address.
 
 ## The subset for small machines
 
@@ -220,7 +220,7 @@ Lower-case names are [checks of the simulation](simulation.md#faults-and-checks)
 |---|---|
 | `DELETED_ROWS` | Also `DeletionTest`, `UpdateTest`, `DeletionFaultTest`, `DeletionIT` |
 | G1 | `AgeHistoryTest` |
-| G2 | `query-timeout` |
+| G2 | `query-timeout`, `CandidatesTest` |
 | G3 | `QueryFeaturesTest`, `QueryLimitsTest`, `SlowClientTest` |
 | G4 | `digest`, `QueryFeaturesTest` |
 | G5 | `read-lease`, `ReadLeaseTest` |
@@ -238,7 +238,7 @@ Lower-case names are [checks of the simulation](simulation.md#faults-and-checks)
 | G17 | `FailedDiskTest`, `HungDiskTest` |
 | G18 | `LabelsAndFilesTest`, for a label file |
 | G19 | `StoredReleaseIT` |
-| G20 | `StaleDiskTest`, `MembershipTest` |
+| G20 | `StaleDiskTest`, `MembershipTest`, `FiveCoordinatorIT` |
 | G21 | `StaleQuorumTest`, `MessageGateTest`, and the [exhaustive model](coordinator-rejoin.md#exhaustive-model) |
 | G22 | `LostHistoryTest` |
 | G23 | `QuorumReadTest` |
@@ -310,7 +310,7 @@ No real-process fault test covers the following.
 | Queries | `timeout_seconds`, `explain`, `too_many_hits`, `scan`, tree nodes, overload, and plans other than the default. Relays, which need over 64 workers, ran only in the 400-worker run. |
 | Builds | Execution plans other than the default; schedules with a time zone |
 | Disks | Read errors, a read-only disk, and a disk that hangs |
-| Cluster | Five coordinators, forced recovery, a coordinator at a new address, the rotation of tokens, and the audit log |
+| Cluster | Forced recovery, a coordinator at a new address, the rotation of tokens, and the audit log |
 | Clients | The Java and Python clients: the recorder sends HTTP requests and fails over by itself |
 
 ### Other acceptance tests

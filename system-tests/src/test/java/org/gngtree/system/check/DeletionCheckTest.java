@@ -80,6 +80,26 @@ class DeletionCheckTest {
         assertThat(hasViolation()).isEqualTo(isViolation);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 2, false", "2, 1, true", "3, 2, true"})
+    void duplicateOfADeletionMustHaveTheSameResult(long revision, long rowCount, boolean isViolation)
+            throws IOException {
+        deleteFirstRow(Deletion.State.PENDING);
+        Operation first = operations.getLast();
+        operations.add(new Operation(
+                "client",
+                first.callId(),
+                "other-endpoint",
+                first.invokedMicros(),
+                first.completedMicros() + 1,
+                first.request(),
+                200,
+                Operation.MAPPER.valueToTree(new Deletion("d", revision, rowCount, Deletion.State.PENDING)),
+                null));
+
+        assertThat(hasViolation()).isEqualTo(isViolation);
+    }
+
     private void deleteFirstRow(Deletion.State state) {
         addOperation(requests.getDataset().withType(OperationType.IMPORT_DELETION_ROWS), Map.of());
         addOperation(requests.deleteRows(0, List.of()), new Deletion("d", 2, 2, state));

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.gngtree.api.ClusterStatus;
 import org.gngtree.system.harness.NodeProcess;
 import org.gngtree.system.harness.ProcessCluster;
 import org.gngtree.system.harness.Waiting;
@@ -40,7 +39,7 @@ class MaintenanceIT {
                     cluster.sendAdminRequest("PUT", "/v1/nodes/" + worker + "/draining?enabled=true");
                 }
                 for (NodeProcess worker : drained) {
-                    Waiting.waitUntil(worker + " to be empty", () -> getBlobCount(cluster, worker) == 0);
+                    Waiting.waitUntil(worker + " to be empty", () -> cluster.getBlobCount(worker) == 0);
                 }
                 scenario.logEvent("drained " + drained);
                 // Three workers can hold all replicas of a file, so their loss exposes an incomplete drain.
@@ -89,7 +88,7 @@ class MaintenanceIT {
                 for (NodeProcess worker : lost) {
                     worker.killProcess();
                     scenario.logEvent("lost " + worker);
-                    Waiting.waitUntil(worker + " to hold no replica", () -> getBlobCount(cluster, worker) == 0);
+                    Waiting.waitUntil(worker + " to hold no replica", () -> cluster.getBlobCount(worker) == 0);
                     scenario.awaitRepair();
                 }
             });
@@ -127,12 +126,5 @@ class MaintenanceIT {
                     .forEach(file -> hashes.add(file.getValue()));
         }
         return hashes;
-    }
-
-    private static int getBlobCount(ProcessCluster cluster, NodeProcess worker) throws Exception {
-        return cluster.getClusterStatus().nodes().stream()
-                .filter(node -> node.name().equals(worker.getName()))
-                .mapToInt(ClusterStatus.Node::blobCount)
-                .sum();
     }
 }

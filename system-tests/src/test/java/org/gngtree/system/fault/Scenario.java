@@ -76,7 +76,11 @@ final class Scenario {
 
     /** The script must end all its faults, except that it may leave workers stopped. */
     static void runScenario(String name, int spareWorkerCount, Script script) throws Exception {
-        runScenario(TestDirectories.createRunDirectory(name), spareWorkerCount, null, script);
+        runScenario(name, ProcessCluster.DEFAULT_COORDINATOR_COUNT, spareWorkerCount, script);
+    }
+
+    static void runScenario(String name, int coordinatorCount, int spareWorkerCount, Script script) throws Exception {
+        runScenario(TestDirectories.createRunDirectory(name), coordinatorCount, spareWorkerCount, null, script);
     }
 
     /** Runs {@code script} under the extended workload, with imports that the workers read. */
@@ -94,7 +98,7 @@ final class Scenario {
                 OPTIONS.initialRows().distribution(),
                 "--seed",
                 OPTIONS.initialRows().seed());
-        runScenario(directory, 0, workerFile.toString(), scenario -> {
+        runScenario(directory, ProcessCluster.DEFAULT_COORDINATOR_COUNT, 0, workerFile.toString(), scenario -> {
             script.run(scenario);
             // A short script can end before any version contains the labelled rows.
             for (int answerCount = 0; answerCount < MIN_LABELLED_ANSWER_COUNT; answerCount++) {
@@ -103,7 +107,8 @@ final class Scenario {
         });
     }
 
-    private static void runScenario(Path directory, int spareWorkerCount, String workerFile, Script script)
+    private static void runScenario(
+            Path directory, int coordinatorCount, int spareWorkerCount, String workerFile, Script script)
             throws Exception {
         WriteOptions writes =
                 new WriteOptions(APPEND_ROW_COUNT, 128, Duration.ofSeconds(1), workerFile != null, workerFile);
@@ -111,7 +116,7 @@ final class Scenario {
         Observer observer = new Observer(OPTIONS.dataset());
         Scenario scenario;
         Throwable scriptFailure = null;
-        try (ProcessCluster cluster = new ProcessCluster(directory, spareWorkerCount);
+        try (ProcessCluster cluster = new ProcessCluster(directory, coordinatorCount, spareWorkerCount);
                 HistoryWriter writer = new HistoryWriter(
                         historyFile, HistoryHeader.create(OPTIONS.dataset(), DIMENSION, writes.extended()));
                 Workload workload = new Workload(cluster.getAccess(), OPTIONS, writes, writer.andThen(observer))) {

@@ -31,13 +31,13 @@ import org.gngtree.system.history.Operation;
 import org.gngtree.system.workload.ClusterAccess;
 
 /**
- * Three coordinators and six workers in three zones, with TLS and tokens, as separate processes behind a {@link
+ * Three or five coordinators and six workers in three zones, with TLS and tokens, as separate processes behind a {@link
  * ProxyNetwork}. Each cluster has its own address in 127.0.0.0/8, so concurrent clusters cannot share a port.
  */
 public final class ProcessCluster implements AutoCloseable {
     public static final int ZONE_COUNT = 3;
+    public static final int DEFAULT_COORDINATOR_COUNT = 3;
 
-    private static final int COORDINATOR_COUNT = 3;
     private static final int WORKER_COUNT = 6;
     private static final Duration REPAIR_DELAY = Duration.ofSeconds(10);
     private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(10);
@@ -52,21 +52,25 @@ public final class ProcessCluster implements AutoCloseable {
     private final ClusterAccess access;
     private final ApiProbe probe;
 
-    /** Creates the configuration. The clients' endpoints include those of {@code spareWorkerCount} later workers. */
     public ProcessCluster(Path directory, int spareWorkerCount) throws Exception {
+        this(directory, DEFAULT_COORDINATOR_COUNT, spareWorkerCount);
+    }
+
+    /** Creates the configuration. The clients' endpoints include those of {@code spareWorkerCount} later workers. */
+    public ProcessCluster(Path directory, int coordinatorCount, int spareWorkerCount) throws Exception {
         this.directory = directory;
         configurationDirectory = directory.resolve("configuration");
         long processId = ProcessHandle.current().pid();
         host = "127.%d.%d.%d".formatted(1 + processId / 256 % 254, processId % 256, CLUSTER_COUNT.incrementAndGet());
         network = new ProxyNetwork(InetAddress.ofLiteral(host));
-        int nodeCount = COORDINATOR_COUNT + WORKER_COUNT;
+        int nodeCount = coordinatorCount + WORKER_COUNT;
         List<NodeAddress> addresses = IntStream.range(0, nodeCount + spareWorkerCount)
                 .mapToObj(this::createAddress)
                 .toList();
         ClusterConfiguration configuration = ClusterInitializer.createSecureCluster(
                         configurationDirectory,
-                        addresses.subList(0, COORDINATOR_COUNT),
-                        addresses.subList(COORDINATOR_COUNT, nodeCount))
+                        addresses.subList(0, coordinatorCount),
+                        addresses.subList(coordinatorCount, nodeCount))
                 .withMaintenance(REPAIR_DELAY, SCRUB_INTERVAL);
         configuration.write(configurationDirectory);
         for (NodeConfiguration node : configuration.nodes()) {
@@ -170,6 +174,13 @@ public final class ProcessCluster implements AutoCloseable {
 
     public ClusterStatus getClusterStatus() throws Exception {
         return Operation.MAPPER.readValue(sendAdminRequest("GET", "/v1/cluster"), ClusterStatus.class);
+    }
+
+    public int getBlobCount(NodeProcess worker) throws Exception {
+        return getClusterStatus().nodes().stream()
+                .filter(node -> node.name().equals(worker.getName()))
+                .mapToInt(ClusterStatus.Node::blobCount)
+                .sum();
     }
 
     public NodeProcess getLeader() throws Exception {
