@@ -227,7 +227,25 @@ class IndexPatchTest {
     }
 
     @Test
-    @ExpectedToFail("K360: a kept codebook exists only in the index file and the codebook file")
+    void indexIsRebuiltWithTheCodebooksOfThePreviousVersion() {
+        // The history's checks know no build that the leader submits.
+        scripted.runUnchecked(() -> {
+            importInitialRows();
+            buildVersion(ExecutionPlan.Codebooks.KEEP);
+            destroyIndexesWithTheirCodebooks();
+
+            scripted.convergence.awaitStorage();
+
+            assertThat(scripted.client
+                            .callWithRetries("verify", api -> api.verifyVersion(scripted.dataset.getName(), 2L))
+                            .valid())
+                    .isTrue();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K360: a codebook that no other retained version has exists only in the index file and the codebook file")
     void indexIsRebuiltAfterItsCodebooksAreLostWithIt() {
         runWithVersion(() -> {
             destroyIndexesWithTheirCodebooks();

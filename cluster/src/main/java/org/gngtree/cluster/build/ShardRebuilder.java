@@ -3,7 +3,7 @@ package org.gngtree.cluster.build;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.gngtree.cluster.build.publish.CodebookStore;
+import org.gngtree.cluster.build.publish.CodebookRecovery;
 import org.gngtree.cluster.build.publish.PullHints;
 import org.gngtree.cluster.build.publish.ShardResult;
 import org.gngtree.cluster.build.workspace.BuildJob;
@@ -75,7 +75,8 @@ public final class ShardRebuilder {
                     manifest.getPlan(),
                     shardIndex,
                     PullHints.NONE,
-                    CodebookStore.findForRepair(catalog, blob.name(), manifest.getSummary(shardIndex)),
+                    new CodebookRecovery(services.codebooks, services.manifests)
+                            .findForRepair(catalog, blob.name(), manifest.getSummary(shardIndex)),
                     isIndex ? blob : null);
             if (!isIndex) {
                 replaceShard(blob, worker, result, manifest.getSummary(shardIndex));

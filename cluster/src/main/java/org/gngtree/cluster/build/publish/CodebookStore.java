@@ -150,7 +150,7 @@ public final class CodebookStore {
             Catalog catalog, String indexName, @Nullable ShardSummary summary) {
         ShardLayout layout = catalog.shardLayouts().get(BlobNames.getOwnerId(indexName));
         Entry entry = findEntry(catalog, layout == null ? null : layout.inheritance(), BlobNames.getIndex(indexName));
-        return entry == null ? null : new ParentShard(entry, null, summary == null ? null : summary.toBytes());
+        return entry == null ? null : new ParentShard(entry, null, summary == null ? null : summary.toBytes(), null);
     }
 
     /** Returns the codebooks that shard {@code shardIndex} may keep, or null if there are none. */
@@ -245,7 +245,7 @@ public final class CodebookStore {
     }
 
     /** Asks the replicas of each of {@code indexes} in the order of their health, with one call per worker and round. */
-    private Map<String, byte[]> collectCodebooks(List<Blob> indexes) {
+    Map<String, byte[]> collectCodebooks(List<Blob> indexes) {
         Map<String, byte[]> entriesByName = new TreeMap<>();
         Set<String> failedWorkers = new HashSet<>();
         Set<List<String>> askedCopies = new HashSet<>();

@@ -12,12 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param codebooks an input of the task, equal in all its attempts
  * @param index the parent's index file, which only saves network bytes; null if the catalog no longer lists it
  * @param expectedSummary the {@link ShardSummary} of a shard that is rebuilt, which names its codebooks
+ * @param recoveredCodebooks encoded {@link KeptCodebooks} from other versions, which the entry of a rebuilt shard has lost; null below feature level 2
  */
 public record ParentShard(
-        CodebookStore.Entry codebooks, @Nullable Blob index, byte @Nullable [] expectedSummary) {
+        CodebookStore.Entry codebooks,
+        @Nullable Blob index,
+        byte @Nullable [] expectedSummary,
+        byte @Nullable [] recoveredCodebooks) {
     ShardContent keepCodebooks(KeptCodebooks kept, ShardContent trained) {
-        return expectedSummary == null
-                ? kept.replaceFitting(trained)
-                : kept.replaceAsIn(trained, ShardSummary.fromBytes(expectedSummary));
+        if (expectedSummary == null) {
+            return kept.replaceFitting(trained);
+        }
+        ShardSummary summary = ShardSummary.fromBytes(expectedSummary);
+        ShardContent content = kept.replaceAsIn(trained, summary);
+        return recoveredCodebooks == null
+                ? content
+                : KeptCodebooks.fromBytes(recoveredCodebooks).replaceAsIn(content, summary);
     }
 }

@@ -92,7 +92,7 @@ public final class PreviousShards {
         }
         String indexName =
                 inheritance.version().getIndexName(inheritance.parents().get(shardIndex));
-        return new ParentShard(entry, catalog.blobs().get(indexName), null);
+        return new ParentShard(entry, catalog.blobs().get(indexName), null, null);
     }
 
     /** Counts the replicas of {@code indexes}, which are in shard order, on workers that lack the parent's file. */
