@@ -21,7 +21,11 @@ majority that stores a removal. Its real position and its own claim are in the r
 | Answer with the whole former state, marked as damaged | Not built. Its applied ranges or an epoch of an earlier release could stop the running members, and an uncommitted last entry would be a vote floor that nobody reaches |
 | **Answer as a lost disk, beside a higher log only** | Chosen. The manual recovers the highest log, so a recovery that follows it never revives coordinators whose directories were not moved aside |
 
-**Limit.** A member that was restored from a backup has no former cluster on its disk, so the others wait for it as for a voter that is down.
+**An abandoned restore** had the same effect, because its directory has no former cluster. `--restore` now stores the backup's cluster id with the empty position, so the member answers as the empty disk
+that it was before the command. The disks cannot tell that from a restore whose operator has failed to move the other directories aside. Those coordinators then run again, as beside any empty disk,
+and `adopt` refuses until they are stopped.
+
+**Limit.** A backup from before the latest recovery names an earlier cluster, so the others wait for that member as for a voter that is down, until it starts with an empty directory.
 
 **Tests.** `AbandonedRecoveryTest` has the assertion of 0.4.0 again, and two cases in which the former cluster must keep waiting. `RejoinModel` has the departed reply.
-`ForcedRecoveryIT` covers the transport, with TLS.
+`RestoredBackupTest.restartedMajorityCommitsBesideAnAbandonedRestore` fails without the stored id. `ForcedRecoveryIT` covers the transport, with TLS.

@@ -108,7 +108,10 @@ public final class NodeServer {
         DataDirectory.checkFileOwner(dataDirectory);
         try (DataDirectories directories = server.openDataDirectories(List.of(dataDirectory))) {
             return LogRecovery.restoreSnapshot(
-                    server.createRatisOptions(directories.getFirst(), null), backup.snapshot(), backup.epoch());
+                    server.createRatisOptions(directories.getFirst(), null),
+                    backup.snapshot(),
+                    backup.epoch().number(),
+                    backup.epoch().clusterId());
         }
     }
 

@@ -12,9 +12,8 @@ import org.gngtree.core.data.CorruptDataException;
  * A catalog as one file: the magic line, the catalog in the {@link CatalogFormat}, and the big-endian CRC32C of both.
  *
  * @param snapshot the encoded catalog
- * @param epoch the number of its {@link Epoch}
  */
-public record CatalogBackup(byte[] snapshot, long epoch) {
+public record CatalogBackup(byte[] snapshot, Epoch epoch) {
     private static final byte[] MAGIC = "gngtree catalog backup\n".getBytes(StandardCharsets.US_ASCII);
 
     public static byte[] encodeCatalog(Catalog catalog) {
@@ -37,8 +36,7 @@ public record CatalogBackup(byte[] snapshot, long epoch) {
             throw new CorruptDataException("the backup " + file + " is corrupt or truncated");
         }
         return new CatalogBackup(
-                snapshot,
-                CatalogFormat.decodeValue(snapshot, Catalog.class).findEpoch().number());
+                snapshot, CatalogFormat.decodeValue(snapshot, Catalog.class).findEpoch());
     }
 
     private static int computeChecksum(byte[] snapshot) {

@@ -8,7 +8,7 @@ import java.util.UUID;
 import org.gngtree.core.io.DurableFiles;
 
 /**
- * The cluster that a member has left by a forced recovery, and the end of its log there. Until the recovery is adopted, the
+ * The cluster that a member has left by a forced recovery or a restore, and the end of its log there. Until the recovery is adopted, the
  * member answers that cluster's polls, so that the others can restart if the recovery is abandoned. It stores nothing that such
  * a poll contains. See journal/K270-abandoned-recovery-blocks-restart.md.
  */

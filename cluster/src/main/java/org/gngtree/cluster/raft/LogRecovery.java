@@ -3,11 +3,13 @@ package org.gngtree.cluster.raft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.util.FileUtils;
 import org.gngtree.core.io.DurableFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a cluster with a new id, whose only voter is one stopped coordinator. No entry or vote passes between it and the
@@ -55,8 +57,12 @@ public final class LogRecovery {
         return new RecoveryResult(layout.getClusterId(), position.toString(), entry.getTerm());
     }
 
-    /** Starts a log with {@code snapshot}, a state of {@code epoch}. The directory must be empty, apart from an interrupted restore. */
-    public static RecoveryResult restoreSnapshot(RatisOptions options, byte[] snapshot, long epoch) throws IOException {
+    /**
+     * Starts a log with {@code snapshot}, a state of {@code epoch} in the cluster {@code formerId}, which is null for that of the options. The directory
+     * must be empty, apart from an interrupted restore.
+     */
+    public static RecoveryResult restoreSnapshot(
+            RatisOptions options, byte[] snapshot, long epoch, @Nullable UUID formerId) throws IOException {
         StorageLayout staged = new StorageLayout(options.directory().resolve("restoring"));
         FileUtils.deleteFully(staged.groupDirectory());
         if (!DurableFiles.listDirectory(options.directory()).isEmpty()) {
@@ -68,8 +74,11 @@ public final class LogRecovery {
         LogPosition position = new LogPosition(entry.getTerm(), entry.getIndex());
         DurableFiles.createDirectories(staged.getSnapshotDirectory());
         new SnapshotFile(position, entry, snapshot).writeFile(staged.getSnapshotDirectory());
-        return new RecoveryResult(
-                staged.moveToCluster(UUID.randomUUID()).getClusterId(), position.toString(), entry.getTerm());
+        StorageLayout layout = staged.moveToCluster(UUID.randomUUID());
+        // To the former coordinators, this member is the empty disk that it was before the restore.
+        new FormerCluster(Objects.requireNonNullElse(formerId, options.clusterId()), LogPosition.EMPTY)
+                .writeFile(layout);
+        return new RecoveryResult(layout.getClusterId(), position.toString(), entry.getTerm());
     }
 
     /** Throws if an earlier release, which kept the cluster id, has forced a recovery that the other coordinators may not have followed. */

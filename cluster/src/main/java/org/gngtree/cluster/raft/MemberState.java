@@ -68,7 +68,7 @@ record MemberState(
     enum Integrity {
         /** The log was erased or a repair dropped entries, and the member has not caught up since. */
         DAMAGED,
-        /** The member has left by a forced recovery that is not adopted. Its position is that of its {@link FormerCluster}. */
+        /** The member has left by a forced recovery or a restore that is not adopted. Its position is that of its {@link FormerCluster}. */
         DEPARTED,
         /** The disk may be an old copy. */
         UNVERIFIED,

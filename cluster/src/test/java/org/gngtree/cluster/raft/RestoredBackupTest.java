@@ -1,5 +1,6 @@
 package org.gngtree.cluster.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -66,20 +67,58 @@ class RestoredBackupTest {
             group.startGroup(5);
             byte[] snapshot = group.getStateMachine(0).captureSnapshot().get();
             group.stopMembers(0, 1, 2);
-            assertThatThrownBy(() -> LogRecovery.restoreSnapshot(group.createOptions(0), snapshot, 0))
+            assertThatThrownBy(() -> LogRecovery.restoreSnapshot(group.createOptions(0), snapshot, 0, null))
                     .hasMessageContaining("needs an empty data directory");
 
             group.eraseDisk(0);
             Path interruptedDirectory =
                     Files.createDirectories(group.getDirectory(0).resolve("restoring/sm"));
             Files.write(interruptedDirectory.resolve("partial-snapshot-1"), new byte[3]);
-            LogRecovery.restoreSnapshot(group.createOptions(0), snapshot, 0);
+            LogRecovery.restoreSnapshot(group.createOptions(0), snapshot, 0, null);
             group.getOperator().startRecoveredMember(0);
             group.getOperator().joinRecoveredCluster(0, 1, 2);
             group.stopMembers(0);
 
             group.awaitConvergence();
         }
+    }
+
+    @Test
+    void restartedMajorityCommitsBesideAnAbandonedRestore() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            restoreOnLastMember(group);
+
+            group.startMembers(0, 1, 2);
+
+            group.commitCommands(1);
+            assertThat(group.getLog(2).isVoting()).isFalse();
+        }
+    }
+
+    /** The restored member counts as one lost disk, so an empty one beside it leaves no majority. */
+    @Test
+    void oneFormerLogDoesNotCommitBesideARestore() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            restoreOnLastMember(group);
+            group.eraseDisk(1);
+
+            group.startMembers(0, 1, 2);
+
+            group.awaitPolls(0, 10);
+            group.awaitPolls(1, 10);
+            assertThat(List.of(0, 1)).noneMatch(index -> LoopbackPorts.isPortOpen(group.getRaftPort(index)));
+        }
+    }
+
+    private static void restoreOnLastMember(LoopbackGroup group) throws IOException {
+        group.startGroup(5);
+        byte[] snapshot = group.getStateMachine(2).captureSnapshot().get();
+        group.commitCommands(5);
+        group.awaitConvergence();
+        group.stopMembers(0, 1, 2);
+        group.eraseDisk(2);
+        Files.createDirectories(group.getDirectory(2));
+        LogRecovery.restoreSnapshot(group.createOptions(2), snapshot, 0, null);
     }
 
     private static void deleteLastSegment(LoopbackGroup group, int index) throws IOException {
