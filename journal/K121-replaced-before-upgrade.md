@@ -22,11 +22,28 @@ the holder's disk can still start, also at a new address.
 | Refuse every disk with a lower claim | A restored copy of the holder's disk has one |
 
 **Limits.** Data of 0.3.0 has no claims, so the machine that joins first after the upgrade keeps the name; the other says how to change that. Two processes with one
-address supersede each other at each start. A clone of the only voter has no group to ask, and counts as an old copy of that voter. Two workers with one name and generation
-still register in turn. Each then looks like a worker whose disk lacks some replicas.
+address supersede each other at each start. A clone of the only voter has no group to ask, and counts as an old copy of that voter.
 
 **Cost.** Per start, one more poll, and one durable write on every member, so a member whose disk hangs no longer answers a starting one. Until the leader has
 the new claim, normally for milliseconds, a follower that has it refuses the leader's requests. A stamp has about 100 bytes per member.
 
 **Tests.** `MembershipTest.processAtFormerAddressCountsAsReplaced`, `originalThatKeepsRunningBesideItsClone…` and `oldCopyOfDiskJoinsAtNewAddresses`.
 `RejoinModel` duplicates a member with any copy of its disk, and loses a commit without claims.
+
+## Workers
+
+Two workers with one name and generation registered in turn, and each looked like a worker whose disk lacks replicas. Before the leader moves a worker to another address, it now asks the registered address
+to describe itself (`DuplicateWorkers`). If that worker answers, the newcomer exits and names `init --replace`. So the running process keeps the name, and a stopped one yields it.
+
+| Rejected | Reason |
+|---|---|
+| Name claims, as for coordinators | The later start would win, so a supervisor would alternate the two |
+| Ask with the heartbeat poll, which feature level 1 has | Its reply has no address. After a change from an IP address to a host name, the worker would find itself and exit at every start |
+| Let the newcomer ask | The other worker's `cluster.json` lacks it, so its connection is refused |
+
+**Cost.** One call per changed address, of up to 2 s.
+
+**Limits.** It needs feature level 2. A worker that is paused or cut off yields its name, and exits when it returns; until then its lease is not awaited, so the manual still forbids two copies.
+Two machines with one address look like one.
+
+**Tests.** `DuplicateNameTest.copyOfARunningWorkerIsToldToEnd` and `copyKeepsTheNameOfAStoppedWorker` fail without the fix. The first is expected to fail at feature level 1.

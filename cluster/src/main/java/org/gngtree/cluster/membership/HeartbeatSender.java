@@ -38,6 +38,7 @@ public final class HeartbeatSender {
                 .registerAsyncHandler(
                         HeartbeatPoller.POLL,
                         leaderAddress -> CompletableFuture.completedFuture(answerPoll(leaderAddress)));
+        DuplicateWorkers.registerHandler(node);
         node.scheduler().startThread(this::sendHeartbeats);
     }
 

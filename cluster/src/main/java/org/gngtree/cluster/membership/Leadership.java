@@ -243,6 +243,7 @@ public final class Leadership {
     public HistoryPosition registerNode(Registration registration) {
         if (!registration.isRecordedIn(getCatalog())) {
             checkNotRemoved(registration.descriptor());
+            DuplicateWorkers.checkName(node, getCatalog(), registration.descriptor());
             checkFeatureLevel(registration);
             pendingRegistrations.put(registration.descriptor().name(), registration);
             registrationCommit.runUntil(
