@@ -71,8 +71,8 @@ An independent tester then followed the manual on real processes, with kills and
 Two histories with 123,000 requests and 22 faults, 7 of them forced recoveries on the leader's log, had no violation. An old copy of a sole voter that was adopted while
 the other coordinators were down served nothing: the running workers' markers stopped it.
 
-A restarted worker compiles its search code before it listens, which is a fixed amount of work without a time limit. That took 5-7 s on lightly loaded cores and up to 39 s with
-about 35 nodes on 8 cores; an earlier run without the optimizing compiler took 216 s. `adopt` waits 20 s, so it can miss such a worker and must then be repeated.
+A restarted worker compiles its search code before it listens, which is a fixed amount of work. That took 5-7 s on lightly loaded cores and up to 39 s with
+about 35 nodes on 8 cores; an earlier run without the optimizing compiler took 216 s. [K615](K615-adoption-limits.md) has since bounded that wait.
 
 ## Costs and limits
 

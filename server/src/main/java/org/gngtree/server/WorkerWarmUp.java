@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -38,6 +39,9 @@ final class WorkerWarmUp {
     /** The HTTP port must open even if the cluster has no leader, or the indexes take minutes to load. */
     private static final Duration MAX_LISTEN_DELAY = Duration.ofSeconds(20);
 
+    /** With {@link #MAX_LISTEN_DELAY}, less than the minute for which {@code gngtree adopt} retries a node. */
+    private static final Duration MAX_COMPILATION_DELAY = Duration.ofSeconds(30);
+
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
     /** The searches end after an interval of which the compilers have used less than this share. */
@@ -66,8 +70,16 @@ final class WorkerWarmUp {
     void compileSearchKernels() {
         if (indexBytes > 0) {
             LOGGER.info("This worker holds shards, and compiles the search code before it listens");
-            SharedScan.warmUp();
+            awaitCompilation(SharedScan::warmUp, MAX_COMPILATION_DELAY);
         }
+    }
+
+    /** Runs {@code compilation} on a thread of its own, which continues after {@code timeout}. */
+    static void awaitCompilation(Runnable compilation, Duration timeout) {
+        CompletableFuture.runAsync(
+                        compilation, Thread.ofPlatform().name("warm-up").daemon()::start)
+                .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     /** Starts {@code node}, and returns when it should accept HTTP requests. Until then, clients fail over to other nodes. */
