@@ -52,3 +52,15 @@ the host name, so they would accept the key at the removed node's address.
 
 **Tests.** `TransportSecurityTest.refusesKeyOfRemovedNode` now records the removal; it had only omitted the node from `cluster.json`, which the second option above rules out.
 Also `RaftPortTest`, `NodeRemovalTest` and, with real processes, `RemovedNodeIT`.
+
+## Why the rest stays
+
+| Case | Obstacle |
+|---|---|
+| Clients | A client learns only from nodes, and the holder of the key would be that node. It needs a file from the operator, and `ca.pem` after `init --rotate-certificates` is that file |
+| A node without the catalog | It has received nothing that shows the removal. Refusing all peers until it has would keep it from ever getting the catalog |
+| After a restore | The backup lists the removed worker's replicas, which can be the only ones left. The operator repeats `node remove` |
+| A removal by release 0.4.0 or earlier | The catalog has no record of that node |
+| Expiry | A wrong clock would stop every node at once |
+
+A rotation of the certificates ends all of them without an outage. `ClientCertificateTest.keyOfAReplacedNodeIsRefused` is expected to fail.

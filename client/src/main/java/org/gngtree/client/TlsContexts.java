@@ -5,18 +5,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 
 /** Creates the TLS context of a client. */
 final class TlsContexts {
     private TlsContexts() {}
 
-    /** Returns a context that trusts only the certificates that a PEM file has at the time of each handshake. */
+    /** Returns a context that trusts only the certificates that a PEM file has at the time of each connection. */
     static SSLContext createTrusting(Path caCertificate) {
         try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, new TrustManager[] {new FileTrustManager(caCertificate)}, null);
-            return context;
+            return new SSLContext(
+                    new ReloadingSslContextSpi(caCertificate),
+                    SSLContext.getInstance("TLS").getProvider(),
+                    "TLS") {};
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         } catch (GeneralSecurityException exception) {
