@@ -6,8 +6,11 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -70,6 +73,39 @@ class UncommittedEditTest {
             assertThat(scenario.recoverDeletions(true).deletedRowCount()).isZero();
 
             scenario.checkPersons("p1");
+        });
+    }
+
+    /** All other workers have stored the file and stopped before its commit. The contents of a marker do not matter. */
+    @Test
+    void drainKeepsACommitThatOnlyTheDrainingWorkerHasSeen() {
+        scenario.runWithVersion(() -> {
+            Runnable restoreLog = cluster.backUpLog();
+            long deletedCount = scenario.deletePersons("p2").deletedRowCount();
+            String name = scenario.listEdits().getFirst().fileName();
+            scenario.scripted.convergence.awaitStorage();
+            scenario.stopNodesCleanly();
+            List<SimulatedNode> holders = cluster.listNodes(node -> cluster.hasIntactFile(node.getName(), name));
+            SimulatedNode witness = holders.getFirst();
+            var file = witness.getMachine().getDisk().copyFiles().get(name);
+            for (SimulatedNode worker : cluster.listNodes(node -> node.isWorker() && !node.equals(witness))) {
+                var files = worker.getMachine().getDisk().copyFiles();
+                files.putAll(Map.of(name, file, "tentative-" + name, file));
+                worker.getMachine().getDisk().replaceFiles(files);
+            }
+            scenario.forceRecovery(restoreLog, List.of());
+            client.runWithRetries("drain", api -> api.setDraining(witness.getName(), true, "drain"));
+            scenario.scripted.convergence.awaitDrain(witness.getName());
+            cluster.retireNode(witness);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "failure detection",
+                    () -> client.callWithRetries("nodes", ClusterApi::getClusterStatus).nodes().stream()
+                                    .allMatch(ClusterStatus.Node::alive)
+                            ? "pending"
+                            : null);
+            client.runWithRetries("remove", api -> api.removeNode(witness.getName(), false, "remove"));
+
+            assertThat(scenario.recoverDeletions(true).deletedRowCount()).isEqualTo(deletedCount);
         });
     }
 

@@ -3,6 +3,7 @@ package org.gngtree.cluster.runtime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
 import java.util.List;
 import org.gngtree.core.data.ByteSource;
 
@@ -17,6 +18,15 @@ public interface Disk {
     /** Like {@link #createFile}, for bytes that should stay in the page cache. */
     default WritableFile createCachedFile(String name) throws IOException {
         return createFile(name);
+    }
+
+    /** Creates an empty file unless it exists. Each real directory gets one, so that it survives the loss of any other. */
+    default void createMarker(String name) throws IOException {
+        try {
+            createFile(name).close();
+        } catch (FileAlreadyExistsException _) {
+            // Only the name of a marker matters.
+        }
     }
 
     /** Returns the number of real directories behind this one, each of which can fail by itself. */

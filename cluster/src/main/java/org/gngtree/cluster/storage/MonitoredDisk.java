@@ -162,6 +162,14 @@ public final class MonitoredDisk implements Disk {
     }
 
     @Override
+    public void createMarker(String name) throws IOException {
+        runMetadataOperation("creation", name, () -> {
+            disk.createMarker(name);
+            return true;
+        });
+    }
+
+    @Override
     public int getDirectoryCount() {
         return disk.getDirectoryCount();
     }

@@ -1,7 +1,6 @@
 package org.gngtree.cluster.storage;
 
 import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -99,7 +98,7 @@ public final class OrphanedFiles {
     /** Durably marks the file {@code name}, which the caller then fetches. */
     public void addMarker(String name) {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-            createMarker(disk, FILE_PREFIX + name);
+            disk.createMarker(FILE_PREFIX + name);
             disk.syncDirectory();
             return markedNames.add(name);
         });
@@ -120,7 +119,7 @@ public final class OrphanedFiles {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
             if (catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
                 purgedOwnerIds.add(ownerId);
-                createMarker(disk, PURGE_PREFIX + ownerId);
+                disk.createMarker(PURGE_PREFIX + ownerId);
             }
             disk.syncDirectory();
             return true;
@@ -276,7 +275,7 @@ public final class OrphanedFiles {
 
     private boolean saveMarkers(String newHistoryId) throws IOException {
         for (String name : markedNames) {
-            createMarker(disk, FILE_PREFIX + name);
+            disk.createMarker(FILE_PREFIX + name);
         }
         for (long ownerId : parsePurgedOwnerIds(disk.listFiles())) {
             if (!purgedOwnerIds.contains(ownerId)) {
@@ -284,7 +283,7 @@ public final class OrphanedFiles {
             }
         }
         disk.syncDirectory();
-        createMarker(disk, HISTORY_PREFIX + newHistoryId);
+        disk.createMarker(HISTORY_PREFIX + newHistoryId);
         for (String savedId : listSuffixes(disk.listFiles(), HISTORY_PREFIX)) {
             if (!savedId.equals(newHistoryId)) {
                 disk.deleteFile(HISTORY_PREFIX + savedId);
@@ -292,14 +291,6 @@ public final class OrphanedFiles {
         }
         disk.syncDirectory();
         return true;
-    }
-
-    static void createMarker(Disk disk, String markerName) throws IOException {
-        try {
-            disk.createFile(markerName).close();
-        } catch (FileAlreadyExistsException error) {
-            LOG.debug("{} exists already", markerName);
-        }
     }
 
     private void removeMarker(String name) {

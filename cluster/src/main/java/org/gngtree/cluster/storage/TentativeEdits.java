@@ -60,7 +60,7 @@ public final class TentativeEdits {
     /** The caller's commit of the file {@code name} syncs the marker. */
     public void addMarker(String name) {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-            OrphanedFiles.createMarker(disk, MARKER_PREFIX + name);
+            disk.createMarker(MARKER_PREFIX + name);
             return markedNames.add(name);
         });
     }

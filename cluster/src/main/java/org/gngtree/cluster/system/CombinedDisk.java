@@ -3,6 +3,7 @@ package org.gngtree.cluster.system;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,22 @@ public final class CombinedDisk implements Disk {
     @Override
     public WritableFile createFile(String name) throws IOException {
         return directories.get(chooseDirectory(name)).createFile(name);
+    }
+
+    /** Omits a directory that is full or has failed, and so cannot take the marked file either. */
+    @Override
+    public void createMarker(String name) throws IOException {
+        List<IOException> errors = new ArrayList<>();
+        for (Disk directory : directories) {
+            try {
+                directory.createMarker(name);
+            } catch (IOException error) {
+                errors.add(error);
+            }
+        }
+        if (errors.size() == directories.size()) {
+            throw errors.getFirst();
+        }
     }
 
     @Override
