@@ -8,6 +8,7 @@
 
 **Fix.** It compares the length of each column, as the Python client does.
 
-**Limit.** The schema stores no lengths, so two files can still divide one dimension differently.
+**Open.** The schema stores no lengths, so two files can still divide one dimension differently. Each is stored as the concatenation that its columns state. A refusal needs the lengths in
+the schema, which no existing dataset has, and in the API and both clients. That was not attempted.
 
-**Test.** A case in `text-cases.jsonl`.
+**Test.** A case in `text-cases.jsonl`. `FileComparisonIT.fileWithOtherListLengthsIsRefused` is expected to fail.

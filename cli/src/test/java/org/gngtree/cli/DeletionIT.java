@@ -9,11 +9,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -219,18 +216,7 @@ class DeletionIT extends ImportFixture {
 
     /** Returns the files of the cluster that contain {@code pattern}. */
     private List<Path> findFiles(byte[] pattern) throws IOException {
-        List<Path> matches = new ArrayList<>();
-        for (Path file : NodeFiles.listFiles(directory.resolveSibling("cluster"))) {
-            try {
-                if (Files.readString(file, StandardCharsets.ISO_8859_1)
-                        .contains(new String(pattern, StandardCharsets.ISO_8859_1))) {
-                    matches.add(file);
-                }
-            } catch (NoSuchFileException _) {
-                // A deleted file has no contents.
-            }
-        }
-        return matches;
+        return NodeFiles.findFiles(directory.resolveSibling("cluster"), pattern);
     }
 
     private Path writeRows(String fileName, int firstRow) throws IOException {

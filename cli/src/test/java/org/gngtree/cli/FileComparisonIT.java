@@ -114,6 +114,19 @@ class FileComparisonIT extends ImportFixture {
         assertRowCount(importNewFiles(), 1 + 3);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "K838: a file whose lists divide the dimension differently is appended",
+            withExceptions = AssertionError.class)
+    void fileWithOtherListLengthsIsRefused() throws IOException {
+        runImport(writeFile("first.jsonl", "{\"a\": [0.5, 1.5], \"b\": [2.5]}\n"), "--vector-column=a,b")
+                .assertSuccess();
+
+        assertThat(runImport(writeFile("second.jsonl", "{\"a\": [3.5], \"b\": [4.5, 5.5]}\n"))
+                        .exitStatus())
+                .isNotZero();
+    }
+
     /** Rows without a {@code fileName} get no digest. */
     private DatasetStatus sendRows(
             @Nullable String fileName,
