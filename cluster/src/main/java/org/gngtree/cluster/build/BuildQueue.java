@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
@@ -58,11 +59,15 @@ public final class BuildQueue {
     private final NodeContext node;
     private final Leadership leadership;
     private final InputRepair inputRepair;
+    private final Predicate<String> isRecovering;
 
     private final LostFileDetector lostFiles;
     private final Map<String, Long> lossNanoTimes = new HashMap<>();
 
-    public BuildQueue(BuildServices services, Leadership leadership, InputRepair inputRepair) {
+    /** {@code isRecovering} accepts the name of a dataset whose lost input is being recovered from orphaned files. */
+    public BuildQueue(
+            BuildServices services, Leadership leadership, InputRepair inputRepair, Predicate<String> isRecovering) {
+        this.isRecovering = isRecovering;
         this.services = services;
         this.node = services.node;
         this.leadership = leadership;
@@ -273,7 +278,8 @@ public final class BuildQueue {
                                 ? Optional.of(String.valueOf(error.getMessage()))
                                 : findLostInput(buildId, startNanoTime)
                                         .or(() -> lostFiles.findPermanentLoss(
-                                                buildId, String.valueOf(error.getMessage())));
+                                                buildId, String.valueOf(error.getMessage())))
+                                        .filter(_ -> !canRegainInput(buildId, compactionCount));
                 if (failure.isPresent()
                         && leadership.getCatalog().requireBuild(buildId).version() == null) {
                     failBuild(buildId, failure.get());
@@ -285,6 +291,16 @@ public final class BuildQueue {
                 }
             }
         }
+    }
+
+    /** The last chunk can have been recovered since its loss was found, which changes {@code compactionCount}. */
+    private boolean canRegainInput(long buildId, long compactionCount) {
+        return isRecovering.test(leadership
+                        .getCatalog()
+                        .requireBuild(buildId)
+                        .specification()
+                        .dataset())
+                || Workspaces.countCompactions(leadership.getCatalog(), buildId) != compactionCount;
     }
 
     private void failBuild(long buildId, String reason) {

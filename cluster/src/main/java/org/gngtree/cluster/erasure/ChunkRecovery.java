@@ -1,6 +1,5 @@
 package org.gngtree.cluster.erasure;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -38,6 +37,7 @@ import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.orphan.OrphanedEdits;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.InputCheck;
+import org.gngtree.cluster.storage.LostEdits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -201,23 +201,56 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 section);
     }
 
+    /**
+     * Throws if one of the orphaned files {@code names} is the successor of a listed chunk of which a file has no readable replica. See
+     * journal/K1015-purge-before-recovery.md.
+     */
+    public void checkUnneeded(Catalog catalog, Set<String> names) {
+        for (Dataset dataset : catalog.datasets().values()) {
+            List<String> successorNames = names.stream()
+                    .filter(name -> BlobKind.CHUNK.matchesName(name) && LostEdits.belongsTo(catalog, dataset, name))
+                    .toList();
+            Optional<String> missingName = dataset.input().files().stream()
+                    .flatMap(file -> file.chunks().stream())
+                    .filter(chunk -> successorNames.stream().anyMatch(name -> ChunkSuccessors.canSucceed(name, chunk)))
+                    .flatMap(chunk -> chunk.listBlobNames().stream())
+                    .filter(name -> !canReadFile(name, catalog.requireBlob(name).replicas()))
+                    .findFirst();
+            if (missingName.isPresent()) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "the orphaned files may have the only copy of input file " + missingName.get() + " of dataset '"
+                                + dataset.name() + "'; repeat the request once 'gngtree verify " + dataset.name()
+                                + "' passes, which can need 'gngtree dataset recover-deletions " + dataset.name()
+                                + "'");
+            }
+        }
+    }
+
+    private boolean canReadFile(String name, List<String> workers) {
+        List<String> liveWorkers = workers.stream()
+                .filter(worker -> !node.catalogClient().hasHeartbeatTimedOut(worker))
+                .toList();
+        return Tasks.tryAction("Reading " + name, () -> ChunkRewriter.describeFile(node, name, liveWorkers));
+    }
+
     /** Returns a task for each of {@code lostChunks} of which an orphaned successor or a known deletion accounts for every id. */
-    List<ChunkReplacer.Task> planTasks(Catalog catalog, Dataset dataset, List<Chunk> lostChunks) {
+    Stream<ChunkReplacer.Task> planTasks(Catalog catalog, Dataset dataset, List<Chunk> lostChunks) {
         OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
         List<EditSection> sections = loadSections(orphaned);
         IdSet deletedIds = loadDeletedIds(sections, dataset);
         ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
-        List<ChunkReplacer.Task> tasks = new ArrayList<>();
-        for (Chunk chunk : lostChunks) {
+        return lostChunks.stream().flatMap(chunk -> {
             List<Range> ranges = successors.selectCurrentRanges(chunk, sections);
             List<Gap> gaps = ChunkSuccessors.listGaps(chunk, ranges, deletedIds);
             if (gaps.isEmpty()) {
-                tasks.add(createTask(chunk, successors.findSources(ranges)));
-            } else if (!ranges.isEmpty()) {
+                return Stream.of(createTask(chunk, successors.findSources(ranges)));
+            }
+            if (!ranges.isEmpty()) {
                 LOG.warn(describeGaps(dataset.name(), chunk, gaps));
             }
-        }
-        return tasks;
+            return Stream.empty();
+        });
     }
 
     private static String describeGaps(String dataset, Chunk chunk, List<Gap> gaps) {
@@ -250,15 +283,11 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
         Blob file = chunk.labelBlobName() == null ? null : catalog.blobs().get(chunk.labelBlobName());
         return file != null
                 && file.replicas().stream().noneMatch(node.catalogClient()::hasHeartbeatTimedOut)
-                && !Tasks.tryAction(
-                        "Reading " + file.name(),
-                        () -> ChunkRewriter.describeFile(
-                                node,
-                                file.name(),
-                                Stream.concat(file.replicas().stream(), catalog.listWorkers().stream())
-                                        .distinct()
-                                        .filter(worker -> !node.catalogClient().hasHeartbeatTimedOut(worker))
-                                        .toList()));
+                && !canReadFile(
+                        file.name(),
+                        Stream.concat(file.replicas().stream(), catalog.listWorkers().stream())
+                                .distinct()
+                                .toList());
     }
 
     /** Returns whether neither {@code chunk} nor the listed edit files have the values of a correction up to {@code foldedRevision}. */

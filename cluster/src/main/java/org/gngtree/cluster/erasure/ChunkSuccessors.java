@@ -51,6 +51,13 @@ final class ChunkSuccessors {
         return gaps;
     }
 
+    /** Returns whether the orphaned chunk {@code name} of the dataset of {@code chunk} is newer, and spans one of its ids. */
+    static boolean canSucceed(String name, Chunk chunk) {
+        return BlobNames.getOwnerId(name) > BlobNames.getOwnerId(chunk.blobName())
+                && BlobNames.getFirstId(name) <= chunk.getLastId()
+                && BlobNames.getLastId(name) >= chunk.firstId();
+    }
+
     /** Returns the orphaned chunks, the newest first. */
     private static List<Successor> listSuccessors(OrphanedEdits orphaned) {
         Function<String, List<Number>> keyFunction =

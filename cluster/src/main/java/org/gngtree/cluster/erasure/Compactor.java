@@ -146,7 +146,25 @@ final class Compactor {
                 .toList();
         lostChunks.forEach(this::delayRetry);
         return !lostChunks.isEmpty()
-                && replacer.replaceChunks(dataset, recovery.planTasks(catalog, dataset, lostChunks), true);
+                && replacer.replaceChunks(
+                        dataset,
+                        recovery.planTasks(catalog, dataset, lostChunks).toList(),
+                        true);
+    }
+
+    /** Returns whether a lost chunk of dataset {@code name} will be recovered from the orphaned files. Any thread may call this. */
+    boolean isRecovering(String name) {
+        ReplicaHealth health = new ReplicaHealth(leadership);
+        Dataset dataset = health.getCatalog().requireDataset(name);
+        List<Chunk> lostChunks = streamLostChunks(health, dataset).toList();
+        try {
+            return !lostChunks.isEmpty()
+                    && recovery.planTasks(health.getCatalog(), dataset, lostChunks)
+                            .findFirst()
+                            .isPresent();
+        } catch (ApiException _) {
+            return false;
+        }
     }
 
     private boolean compactBatch(String name) {

@@ -11,8 +11,11 @@ import org.gngtree.cluster.orphan.OrphanService;
 public record ErasureServices(NodeContext node, ErasureMonitor monitor, OrphanService orphans, EditCache edits) {
     private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(2);
 
-    /** Compacts chunks and confirms erasures until {@code leadership} ends. See {@link Compactor} for {@code isUnrestorable}. */
-    public void startErasure(Leadership leadership, Predicate<String> isUnrestorable) {
+    /**
+     * Compacts chunks and confirms erasures until {@code leadership} ends. See {@link Compactor} for {@code isUnrestorable}. The result accepts
+     * the name of a dataset whose lost chunks are still being recovered.
+     */
+    public Predicate<String> startErasure(Leadership leadership, Predicate<String> isUnrestorable) {
         Compactor compactor = new Compactor(node, leadership, new ChunkRecovery(node, orphans, edits), isUnrestorable);
         node.tasks()
                 .repeatWhile(
@@ -23,5 +26,6 @@ public record ErasureServices(NodeContext node, ErasureMonitor monitor, OrphanSe
                         leadership::isCurrent,
                         ErasureMonitor.INTERVAL,
                         () -> monitor.advanceErasures(leadership));
+        return compactor::isRecovering;
     }
 }

@@ -20,6 +20,7 @@ import org.gngtree.cluster.deletion.ReplacingImports;
 import org.gngtree.cluster.edit.DeletedDatasetEdits;
 import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.erasure.ChunkRecovery;
 import org.gngtree.cluster.erasure.ChunkRewriter;
 import org.gngtree.cluster.erasure.ErasureMonitor;
 import org.gngtree.cluster.erasure.ErasureServices;
@@ -160,6 +161,7 @@ public final class ClusterNode {
                 profiler);
         ErasureServices erasure =
                 new ErasureServices(node, new ErasureMonitor(node, store, orphans), orphanService, edits);
+        orphanService.setPurgeCheck(new ChunkRecovery(node, orphanService, edits)::checkUnneeded);
         new ChunkRewriter(node, store, transfer, replicator, edits).registerHandlers();
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator, transfer, erasure);
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OpenImport;
@@ -271,8 +272,9 @@ final class Coordinator {
                 isCurrent,
                 EditMerger.INTERVAL,
                 new EditMerger(node, leadership, erasure.edits(), replicator)::mergeDatasets);
-        erasure.startErasure(leadership, name -> repair.findMissingRows(name).isPresent());
+        Predicate<String> isRecovering = erasure.startErasure(
+                leadership, name -> repair.findMissingRows(name).isPresent());
         node.scheduler().startThread(() -> RevisionAnnouncer.announceRevisions(node, leadership));
-        node.scheduler().startThread(new BuildQueue(buildServices, leadership, repair)::runBuilds);
+        node.scheduler().startThread(new BuildQueue(buildServices, leadership, repair, isRecovering)::runBuilds);
     }
 }

@@ -7,9 +7,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OrphanApi;
@@ -44,6 +48,7 @@ public final class OrphanService implements OrphanApi {
     private final NodeContext node;
     private final BlobStore store;
     private final OrphanedFiles orphans;
+    private volatile BiConsumer<Catalog, Set<String>> purgeCheck = (_, _) -> {};
 
     public OrphanService(NodeContext node, BlobStore store, OrphanedFiles orphans) {
         this.node = node;
@@ -53,6 +58,11 @@ public final class OrphanService implements OrphanApi {
         node.rpc().registerHandler(READ, this::readLocalRows);
         node.rpc().registerHandler(PURGE, this::purgeLocalFiles);
         OrphanedEdits.registerHandler(node, store);
+    }
+
+    /** {@code check} gets the names of the files that a request would purge, and refuses it by throwing. */
+    public void setPurgeCheck(BiConsumer<Catalog, Set<String>> check) {
+        purgeCheck = check;
     }
 
     @Override
@@ -88,6 +98,12 @@ public final class OrphanService implements OrphanApi {
         // A request that has waited in the socket of a paused node must not purge the files of a later recovery.
         RequestContext.getCurrent().checkClientConnected();
         checkOwnerFinished(catalog, ownerId);
+        purgeCheck.accept(
+                catalog,
+                collectFiles(catalog, catalog.members().keySet()).values().stream()
+                        .flatMap(files -> files.sizes().keySet().stream())
+                        .filter(name -> BlobNames.getOwnerId(name) == ownerId)
+                        .collect(Collectors.toCollection(TreeSet::new)));
         PurgeRequest request = new PurgeRequest(catalog.findHistoryId(), catalog.revision(), ownerId);
         callNodes(catalog.members().keySet(), PURGE, request);
         return listOrphanedFiles();
