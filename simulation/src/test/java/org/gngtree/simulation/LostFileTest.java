@@ -147,6 +147,40 @@ class LostFileTest {
         });
     }
 
+    @ParameterizedTest(name = "correction: {0}")
+    @ValueSource(booleans = {false, true})
+    void decisionAfterARestoreNeedsNoEditFileThatWasLostEarlier(boolean isCorrection) {
+        scenario.runWithVersion(() -> {
+            scenario.importFile("second.csv", 1, row -> row < 10 ? "edited" : "new");
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            if (isCorrection) {
+                scenario.updatePerson("edited", "renamed", null);
+            } else {
+                scenario.deletePersons("edited");
+            }
+            destroyAndRestart(scenario.listEdits().getFirst().fileName());
+            scenario.removeFile(2);
+            scenario.buildVersion();
+            scenario.awaitErasure();
+            Runnable restoreLog = cluster.backUpLog();
+            long deletedCount = scenario.deletePersons("p3").deletedRowCount();
+            long correctedCount = scenario.updatePerson("p8", "corrected", null).updatedRowCount();
+            scenario.forceRecovery(restoreLog, List.of());
+
+            assertThat(scenario.recoverDeletions(true).deletedRowCount()).isEqualTo(deletedCount);
+
+            assertThat(client.callWithRetries("query", api -> api.runQuery(DATASET, ALL_ROWS))
+                            .ids())
+                    .hasSize(Math.toIntExact(2000 - deletedCount));
+            assertThat(client.callWithRetries(
+                                    "query",
+                                    api -> api.runQuery(DATASET, DeletionScenario.createPersonQuery("corrected")))
+                            .ids())
+                    .hasSize(Math.toIntExact(correctedCount));
+        });
+    }
+
     /** Sixteen edits form one group for a merge, which the lost file fails. */
     @Test
     void lostCorrectionDoesNotKeepTheValuesInTheOtherFilesOfItsMerge() {

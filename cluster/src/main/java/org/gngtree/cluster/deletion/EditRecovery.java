@@ -29,6 +29,7 @@ import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
@@ -60,7 +61,7 @@ record EditRecovery(
         List<EditSection> listedSections = new ArrayList<>();
         for (Edit edit : listed.edits()) {
             List<EditSection> parts = newerSections.get(edit);
-            listedSections.addAll(parts == null ? committer.edits.fetchSections(edit.fileName()) : parts);
+            listedSections.addAll(parts == null ? loadOrigins(edit, orphanedFiles) : parts);
             if (parts != null
                     && !committer.rewriter.replaceEdits(current, new LinkedHashMap<>(Map.of(edit, parts)), true)) {
                 throw new ApiException(
@@ -80,6 +81,28 @@ record EditRecovery(
                 .filter(section -> !listedOriginIds.contains(section.originId())
                         && (section.correction() == null || section.originId() > lastCorrectionId))
                 .toList();
+    }
+
+    /**
+     * Returns the sections of {@code edit}, of which the caller uses only the origin and the kind. For a lost file, one section with its owner id
+     * stands for them: that is the origin in a first file, and exceeds those in a rewritten one, which matter only to an older orphaned correction.
+     */
+    private List<EditSection> loadOrigins(Edit edit, SequencedMap<String, List<EditSection>> orphanedFiles) {
+        long ownerId = BlobNames.getOwnerId(edit.fileName());
+        if (edit.firstRevision() != null
+                && edit.corrected() != null
+                && orphanedFiles.values().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(section -> section.correction() != null && section.originId() < ownerId)) {
+            return committer.edits.fetchSections(edit.fileName());
+        }
+        IdSet noIds = IdSet.fromIds();
+        return EditCache.tryRead(() -> committer.edits.fetchSections(edit.fileName()))
+                .orElseGet(() -> List.of(new EditSection(
+                        ownerId,
+                        0,
+                        noIds,
+                        edit.corrected() == null ? null : new EditSection.Correction(noIds, new TreeMap<>()))));
     }
 
     /** Returns the sections of each listed edit in the newest of {@code orphanedFiles} that has them all, unless its own file is newer. */
@@ -133,8 +156,7 @@ record EditRecovery(
             if (isDecided(listed)) {
                 return EditCommitter.Plan.NONE;
             }
-            IdSet liveIds = ids.subtractSet(committer.edits.loadIds(
-                    listed.edits().stream().map(Edit::fileName).toList()));
+            IdSet liveIds = ids.subtractSet(committer.edits.loadReadableIds(listed.edits()));
             EditCommitter.Plan plan = EditCommitter.Plan.createDeletion(committer.findMatches(catalog, dataset, ids));
             return plan.withUnlistedRows(liveIds.countIds() - plan.countRows());
         };
@@ -164,7 +186,8 @@ record EditRecovery(
                 return EditCommitter.Plan.NONE;
             }
             List<Chunk> chunks = SnapshotChunks.selectRetained(current).listChunks();
-            List<EditSection> applied = loadAppliedCorrections(orphaned, catalog);
+            List<EditSection> applied = loadAppliedCorrections(
+                    orphaned, catalog, lostSections.getFirst().originId());
             List<EditSection.Correction> corrections = new ArrayList<>();
             for (int index = 0; index < lost.size(); index++) {
                 long originId = lostSections.get(index).originId();
@@ -226,13 +249,13 @@ record EditRecovery(
     }
 
     /**
-     * Returns the corrections that the dataset has, with the origin ids of their first commit. For a correction that an earlier decision has
+     * Returns the corrections that the dataset has, at least those after {@code minOriginId}, with the origin ids of their first commit. For a correction that an earlier decision has
      * repeated, only its orphaned file has that id.
      */
-    private List<EditSection> loadAppliedCorrections(OrphanedEdits orphaned, Catalog catalog) {
+    private List<EditSection> loadAppliedCorrections(OrphanedEdits orphaned, Catalog catalog, long minOriginId) {
         DatasetEdits listed = catalog.requireDataset(dataset).input().edits();
         List<EditSection> sections = listed.edits().stream()
-                .filter(edit -> edit.corrected() != null)
+                .filter(edit -> edit.corrected() != null && BlobNames.getOwnerId(edit.fileName()) > minOriginId)
                 .flatMap(edit -> committer.edits.fetchSections(edit.fileName()).stream())
                 .collect(Collectors.toCollection(ArrayList::new));
         long idFloor = catalog.findEpoch().computeIdFloor();

@@ -2,7 +2,9 @@ package org.gngtree.cluster.edit;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -17,12 +19,15 @@ import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.BlobTransfer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The decoded edit files that this node has needed. Any node fetches them from their replicas, without a coordinator. The methods can
  * wait for the network, so they must not run in a unit of work. Thread-safe.
  */
 public final class EditCache {
+    private static final Logger LOG = LoggerFactory.getLogger(EditCache.class);
     private static final int FETCH_CONCURRENCY = 8;
 
     private final NodeContext node;
@@ -38,6 +43,25 @@ public final class EditCache {
     public IdSet loadIds(List<String> fileNames) {
         return IdSet.uniteSets(
                 loadFiles(fileNames).stream().map(Contents::deletedIds).toList());
+    }
+
+    /** Returns the ids that those of {@code edits} delete whose files are readable. A lost file stays listed for good. */
+    public IdSet loadReadableIds(List<Edit> edits) {
+        return IdSet.uniteSets(node.tasks()
+                .mapParallel(
+                        edits,
+                        FETCH_CONCURRENCY,
+                        edit -> tryRead(() -> loadIds(List.of(edit.fileName()))).orElseGet(IdSet::fromIds)));
+    }
+
+    /** Returns nothing if {@code reader} fails to read an edit file. */
+    public static <T> Optional<T> tryRead(Supplier<T> reader) {
+        try {
+            return Optional.of(reader.get());
+        } catch (ApiException error) {
+            LOG.warn("Continuing without an edit file: {}", error.getMessage());
+            return Optional.empty();
+        }
     }
 
     /** Returns the corrections of {@code edits}, which are consecutive. They apply to the values of a version from before the first. */

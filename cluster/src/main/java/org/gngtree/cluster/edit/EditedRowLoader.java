@@ -4,22 +4,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
-import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.DatasetEdits;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.FileStates;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads the edit files that the states of a dataset's files need, each once. Imports and removals must work without an edit file, so an
  * unreadable one counts as a correction of its whole id range. Not thread-safe.
  */
 final class EditedRowLoader implements FileStates.EditedRows {
-    private static final Logger LOG = LoggerFactory.getLogger(EditedRowLoader.class);
-
     private final EditCache cache;
     private final List<Edit> corrections;
     private final Map<String, Optional<IdSet>> correctedIdsByFileName = new HashMap<>();
@@ -32,7 +26,7 @@ final class EditedRowLoader implements FileStates.EditedRows {
 
     @Override
     public Optional<long[]> findDeletedIds(Chunk chunk) {
-        return tryRead(() -> cache.listDeletedIds(chunk));
+        return EditCache.tryRead(() -> cache.listDeletedIds(chunk));
     }
 
     @Override
@@ -40,7 +34,7 @@ final class EditedRowLoader implements FileStates.EditedRows {
         return corrections.stream()
                 .filter(edit -> edit.correctsRange(firstId, lastId))
                 .anyMatch(edit -> correctedIdsByFileName
-                        .computeIfAbsent(edit.fileName(), name -> tryRead(() -> fetchCorrectedIds(name)))
+                        .computeIfAbsent(edit.fileName(), name -> EditCache.tryRead(() -> fetchCorrectedIds(name)))
                         .map(ids -> ids.intersectsRange(firstId, lastId))
                         .orElse(true));
     }
@@ -50,14 +44,5 @@ final class EditedRowLoader implements FileStates.EditedRows {
                 .filter(section -> section.correction() != null)
                 .map(EditSection::ids)
                 .toList());
-    }
-
-    private static <T> Optional<T> tryRead(Supplier<T> reader) {
-        try {
-            return Optional.of(reader.get());
-        } catch (ApiException error) {
-            LOG.warn("Reading an edit file for the states of imported files failed: {}", error.getMessage());
-            return Optional.empty();
-        }
     }
 }

@@ -21,7 +21,6 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
-import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.SnapshotKey;
@@ -316,9 +315,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
     private IdSet loadDeletedIds(List<EditSection> orphanedSections, Dataset dataset) {
         return IdSet.uniteSets(List.of(
                 EditFile.uniteDeletedIds(orphanedSections),
-                edits.loadIds(dataset.input().edits().edits().stream()
-                        .map(Edit::fileName)
-                        .toList())));
+                edits.loadReadableIds(dataset.input().edits().edits())));
     }
 
     /** The new chunk gets all listed edits up to the last correction that one of {@code sources} has. */
