@@ -12,6 +12,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +90,13 @@ public final class SubtreePlacement {
         Arrays.setAll(shares, worker -> weights[worker] * loadPerWeight);
         meanLoad = (double) totalLoad / weights.length;
         fillRegions(regionCount, totalLoad - Arrays.stream(loads).sum());
-        balanceLoads();
+        balanceLoads(this::isOverloaded, _ -> true);
+        // The others can all stay within the tolerance although a new or emptied worker has few rows.
+        Set<Integer> underloadedWorkers = IntStream.range(0, loads.length)
+                .filter(worker -> loads[worker] * (MAX_LOAD_FACTOR + MIN_EXCESS_FRACTION) < shares[worker])
+                .boxed()
+                .collect(Collectors.toSet());
+        balanceLoads((worker, _) -> computeExcess(worker) > 0, underloadedWorkers::contains);
         return workerBySubtree;
     }
 
@@ -125,8 +135,11 @@ public final class SubtreePlacement {
         }
     }
 
-    /** Relieves the overloaded workers, always the one that would end last. Every move reduces the total load above the limits, so this ends. */
-    private void balanceLoads() {
+    /**
+     * Relieves the workers that match {@code isSource} with their subtrees, always the one that would end last. Every move reduces the total
+     * load above the limits, so this ends.
+     */
+    private void balanceLoads(BiPredicate<Integer, Set<Integer>> isSource, IntPredicate isTarget) {
         List<Set<Integer>> subtreesByWorker = new ArrayList<>();
         NavigableSet<Integer> workersByExcess = new TreeSet<>(
                 Comparator.<Integer>comparingDouble(this::computeExcess).thenComparing(Comparator.naturalOrder()));
@@ -140,12 +153,13 @@ public final class SubtreePlacement {
         Queue<Integer> sources =
                 new PriorityQueue<>(Comparator.comparingDouble(worker -> shares[worker] / loads[worker]));
         workersByExcess.stream()
-                .filter(worker -> isOverloaded(worker, subtreesByWorker.get(worker)))
+                .filter(worker -> isSource.test(worker, subtreesByWorker.get(worker)))
                 .forEach(sources::add);
         workersByExcess.removeAll(Set.copyOf(sources));
+        workersByExcess.removeIf(worker -> !isTarget.test(worker));
         while (!sources.isEmpty() && !workersByExcess.isEmpty()) {
             int source = sources.remove();
-            Move move = findCheapestMove(source, subtreesByWorker.get(source), workersByExcess.getFirst());
+            Move move = findCheapestMove(source, subtreesByWorker.get(source), workersByExcess.getFirst(), isTarget);
             if (move != null) {
                 boolean isReceiver = workersByExcess.remove(move.target);
                 sources.remove(move.target);
@@ -154,7 +168,11 @@ public final class SubtreePlacement {
                 subtreesByWorker.get(source).remove(move.subtree);
                 subtreesByWorker.get(move.target).add(move.subtree);
                 (isReceiver ? workersByExcess : sources).add(move.target);
-                (computeExcess(source) > 0 ? sources : workersByExcess).add(source);
+                if (computeExcess(source) > 0) {
+                    sources.add(source);
+                } else if (isTarget.test(source)) {
+                    workersByExcess.add(source);
+                }
             }
         }
     }
@@ -171,15 +189,16 @@ public final class SubtreePlacement {
         return loads[worker] - MAX_LOAD_FACTOR * shares[worker];
     }
 
-    private @Nullable Move findCheapestMove(int source, Set<Integer> subtrees, int lightestWorker) {
+    private @Nullable Move findCheapestMove(
+            int source, Set<Integer> subtrees, int lightestWorker, IntPredicate isTarget) {
         Move cheapest = null;
         for (int subtree : subtrees) {
-            cheapest = selectCheaperMove(cheapest, subtree, source, lightestWorker);
+            cheapest = selectCheaperMove(cheapest, subtree, source, lightestWorker, isTarget);
             for (int target : localCountsBySubtree.get(subtree).keySet()) {
-                cheapest = selectCheaperMove(cheapest, subtree, source, target);
+                cheapest = selectCheaperMove(cheapest, subtree, source, target, isTarget);
             }
-            cheapest = selectCheaperMove(cheapest, subtree, source, getWorker(subtree - 1));
-            cheapest = selectCheaperMove(cheapest, subtree, source, getWorker(subtree + 1));
+            cheapest = selectCheaperMove(cheapest, subtree, source, getWorker(subtree - 1), isTarget);
+            cheapest = selectCheaperMove(cheapest, subtree, source, getWorker(subtree + 1), isTarget);
         }
         return cheapest;
     }
@@ -188,8 +207,9 @@ public final class SubtreePlacement {
         return workerBySubtree[Math.clamp(subtree, 0, rowCounts.length - 1)];
     }
 
-    private @Nullable Move selectCheaperMove(@Nullable Move cheapest, int subtree, int source, int target) {
-        if (target == source) {
+    private @Nullable Move selectCheaperMove(
+            @Nullable Move cheapest, int subtree, int source, int target, IntPredicate isTarget) {
+        if (target == source || !isTarget.test(target)) {
             return cheapest;
         }
         double sourceCost = (double) computeCost(subtree, source);

@@ -40,23 +40,29 @@ class SubtreePlacementTest {
     }
 
     /** A received row costs twice a local one, so taking the whole share at once would make the new workers the last. */
-    @Test
-    void newWorkersApproachTheirShareOverSomeNights() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void newWorkersApproachTheirShareOverSomeNights(int newWorkerCount) {
+        int workerCount = WORKER_COUNT + newWorkerCount;
+        double[] weights = createWeights(workerCount);
         int[] previous = new SubtreePlacement(rowCounts, createWeights(WORKER_COUNT), LOAD_LIMIT).placeSubtrees(1);
 
-        int[] workers = placeAfter(previous, createWeights(WORKER_COUNT + 5));
-        assertThat(sumLoads(workers, WORKER_COUNT + 5)[WORKER_COUNT])
-                .isBetween(totalRowCount * 2 / 100, totalRowCount * 3 / 100);
-        int[] finalWorkers =
-                placeAfter(placeAfter(workers, createWeights(WORKER_COUNT + 5)), createWeights(WORKER_COUNT + 5));
+        int[] workers = placeAfter(previous, weights);
+        long[] costs = new long[workerCount];
+        IntStream.range(0, workers.length)
+                .forEach(index -> costs[workers[index]] += MoveCosts.computeBuildCost(
+                        rowCounts[index], countLocalRows(index, previous[index], workers[index])));
+        assertThat(Arrays.stream(costs).max().orElseThrow())
+                .isLessThan(Arrays.stream(costs).sum() / workerCount * 104 / 100);
+        int[] finalWorkers = placeAfter(placeAfter(workers, weights), weights);
 
         long movedRowCount = IntStream.range(0, workers.length)
                 .filter(index -> finalWorkers[index] != previous[index])
                 .mapToLong(index -> rowCounts[index])
                 .sum();
         assertThat(movedRowCount).isLessThan(totalRowCount * 21 / 100);
-        assertThat(Arrays.stream(sumLoads(finalWorkers, WORKER_COUNT + 5)).max().orElseThrow())
-                .isLessThan(totalRowCount / (WORKER_COUNT + 5) * 113 / 100);
+        assertThat(Arrays.stream(sumLoads(finalWorkers, workerCount)).max().orElseThrow())
+                .isLessThan(totalRowCount / workerCount * 104 / 100);
     }
 
     @Test
@@ -171,10 +177,18 @@ class SubtreePlacementTest {
     private int[] placeAfter(int[] previous, double[] weights) {
         SubtreePlacement placement = new SubtreePlacement(rowCounts, weights, LOAD_LIMIT);
         for (int subtree = 0; subtree < rowCounts.length; subtree++) {
-            placement.addLocalRows(subtree, previous[subtree], Math.ceilDiv(rowCounts[subtree] * 80, 100));
-            placement.addLocalRows(subtree, (previous[subtree] + 1) % WORKER_COUNT, rowCounts[subtree] * 15 / 100);
+            for (int worker : List.of(previous[subtree], (previous[subtree] + 1) % WORKER_COUNT)) {
+                placement.addLocalRows(subtree, worker, countLocalRows(subtree, previous[subtree], worker));
+            }
         }
         return placement.placeSubtrees(1);
+    }
+
+    private long countLocalRows(int subtree, int previousWorker, int worker) {
+        if (worker == previousWorker) {
+            return Math.ceilDiv(rowCounts[subtree] * 80, 100);
+        }
+        return worker == (previousWorker + 1) % WORKER_COUNT ? rowCounts[subtree] * 15 / 100 : 0;
     }
 
     private static double[] createWeights(int workerCount) {
