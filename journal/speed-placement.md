@@ -28,7 +28,7 @@ Both therefore pay only for the few workers that set the end.
 1. **Shares.** The leader keeps a moving average of each worker's throughput in wall time, from the passes and the phases `shards`. Each sample counts by its duration, and the median counts as one further night.
    A factor of 2.2 restarts the average. It lives in memory: until a new leader has its own samples, the rows that the workers hold stand in.
 2. **Loads are costs.** A received row counts twice. A new worker thus fills over several nights instead of being the last in the first.
-3. **A tolerance.** A worker sheds rows only above 1.13 times its share, and then down to 1.03. Subtrees go to a worker that has an adjacent one, so they leave in runs.
+3. **A tolerance.** A worker sheds rows only above 1.13 times its share, or [to one as far below](K1000-new-workers-stay-empty.md), and then down to 1.03. Subtrees go to a worker that has an adjacent one, so they leave in runs.
 4. **Stealing.** A shard leaves the holder of its rows only if the holder would end after the median worker, and after the thief with the import, even if all its running tasks ended now. Tasks end in bursts of three, so any less optimistic estimate steals by chance.
    The export itself must end sooner too, so the last task stays.
 5. **Replicas.** Each request names the *laggards*, the latest 5% of the workers if they would end after 1.4 times the median, and as many with a share below 0.7. The builder picks another of its four copysets, which its later shards keep. This needs feature level 2.
@@ -95,3 +95,14 @@ were idle for 15 to 22 s. About 10% of all replicas lacked the previous index th
 **Thresholds.** Removed: the exponent, the maximum weight and the minimum measured duration. Added, eleven: four of the average, the tolerance, the cost of an import, the duration of an export, two of a laggard and two of the spared workers.
 
 **Tests.** `SpeedPlacementTest` counts stolen shards and replicas in the simulation. `TaskQueuesTest`, `SubtreePlacementTest` and `WorkerSharesTest` cover the rules.
+
+## The bounds of `SpeedPlacementTest`
+
+The test had been loosened three times. Its two bounds are again those of its first version, but its worker stays four times as slow instead of three.
+
+With a factor of three, the first night failed on 3 of 12 seeds. **One cause was the product's:** each started export counted as half done, so a laggard left the list as soon as it was relieved. It no longer counts;
+`TaskQueuesTest.laggardStaysOneWhenItStartsExports` failed without that. Letting running shards use the list of the worker's latest request as well changed 14, 13 and 14 replicas to 11, 14 and 15, and was not kept.
+With both, the first night failed on 1 of 19 seeds, but the second on 5.
+
+**That factor is wrong for the simulation,** which slows neither the disk nor the network with it, and gives each export a core of its own. The worker's throughput was 0.45 to 0.65 of the median on three of the failing seeds,
+and that of an equal worker fell to 0.59 by chance. The shares [deliberately](#what-failed) do not tell these apart after one night.

@@ -47,17 +47,14 @@ class SpeedPlacementTest {
                     }
                 }
             });
-            int shardCount = scenario.getVersion().shardCount();
-            int meanShardCount = shardCount / WORKER_COUNT;
+            int meanShardCount = scenario.getVersion().shardCount() / WORKER_COUNT;
 
             scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
-            assertThat(countStandbyReplicas()).isLessThan(2L * shardCount * 3 / 4 / WORKER_COUNT);
+            assertThat(countStandbyReplicas()).isLessThan(2L * meanShardCount * 3 / 4);
 
             scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
             assertThat(countStandbyReplicas()).isLessThan(meanShardCount / 2);
-            assertThat(listPlannedBuilders())
-                    .filteredOn(SLOW_WORKER::equals)
-                    .hasSizeLessThanOrEqualTo(meanShardCount * 3 / 4);
+            assertThat(listPlannedBuilders()).filteredOn(SLOW_WORKER::equals).hasSizeLessThan(meanShardCount * 3 / 4);
         });
     }
 

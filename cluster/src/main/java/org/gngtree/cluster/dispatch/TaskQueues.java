@@ -102,12 +102,12 @@ final class TaskQueues {
                 .toList();
     }
 
-    /** Extrapolates the progress of {@code worker} since the start. The prior damps the noise of its first tasks. */
+    /** Extrapolates the progress of {@code worker} since the start. The prior damps the noise of its first tasks. Starting an export is no progress. */
     private double predictEndNanos(WorkerState worker) {
         double priorWork = PRIOR_TASK_COUNT * meanTaskWeight;
         return elapsedNanos
                 * (worker.progress.getStartedWork() + worker.load.queuedWeight + priorWork)
-                / (worker.progress.estimateDoneWork() + priorWork);
+                / (worker.progress.estimateDoneWork(worker.runningAttemptCount * meanTaskWeight) + priorWork);
     }
 
     /** Returns the time that the queued tasks of {@code holder} would take if its running ones ended now. Tasks end in bursts, so that is possible. */

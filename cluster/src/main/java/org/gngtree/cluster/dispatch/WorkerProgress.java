@@ -32,9 +32,9 @@ final class WorkerProgress {
         return runningWork + finishedWork;
     }
 
-    /** Counts the running work as half done. */
-    double estimateDoneWork() {
-        return runningWork / 2 + finishedWork;
+    /** Counts the running work as half done, up to {@code maxRunningWork}. */
+    double estimateDoneWork(double maxRunningWork) {
+        return Math.min(runningWork, maxRunningWork) / 2 + finishedWork;
     }
 
     /**

@@ -81,6 +81,20 @@ class TaskQueuesTest {
     }
 
     @Test
+    void laggardStaysOneWhenItStartsExports() {
+        finishOwnTasks(2, 5, 9);
+        assertThat(queues.listLaggards()).containsExactly("worker-0");
+
+        for (int count = 0; count < 3; count++) {
+            Task task = getWorker(0).queue.remove();
+            getWorker(0).load.countQueuedTask(task, -1);
+            Attempt.start(task, getWorker(2), ELAPSED_NANOS);
+        }
+
+        assertThat(queues.listLaggards()).containsExactly("worker-0");
+    }
+
+    @Test
     void lateHolderThatIsAvoidedIsRelievedToo() {
         finishOwnTasks(2, 6, 6);
         setAvailableWorkers(NAMES.subList(1, 3));
