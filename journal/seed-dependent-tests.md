@@ -62,4 +62,5 @@ The test now decodes the prefetched replies, and asserts that no shard with one 
 
 **`LargeCorrectionTest`** expected the reason of a refused edit, which the catalog deliberately does not record for a retry. It now sends a new request in that case.
 
-**The simulator** let a disk operation keep its drawn delay of up to 44 s after the disk had recovered, so the worker stopped its heartbeats. A recovery now ends these operations.
+**The simulator** let a disk operation keep its drawn delay of up to 44 s after the disk had recovered, so the worker stopped its heartbeats. Ending these operations at the recovery made the test weaker, and is undone.
+The product is right to count a disk as [hung](disk-failures.md) while an operation has run for 30 s, so the original test was wrong on 1 of 30 seeds. It now starts its 10 s at the end of such a stall, and is otherwise the original. 40 seeds pass.

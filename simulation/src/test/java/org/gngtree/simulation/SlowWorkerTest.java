@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SlowWorkerTest {
     private static final String SLOW_WORKER = "worker-1";
     private static final int DISK_SLOWDOWN = 2000;
+    private static final Duration MAX_USUAL_OPERATION_DURATION = Duration.ofMillis(4400);
 
     @ParameterizedTest
     @CsvSource({"4, true", "6, true", "6, false", "12, true"})
@@ -56,7 +57,11 @@ class SlowWorkerTest {
             runBuild(scenario);
             assertThat(listIndexHolders(scenario)).doesNotContain(SLOW_WORKER);
 
-            machine.recoverDisk();
+            machine.setDiskSlowdown(1);
+            // One operation in 100 stalls for up to 44 s. The disk counts as hung until it has ended.
+            if (machine.getRemainingDiskDuration().compareTo(MAX_USUAL_OPERATION_DURATION) > 0) {
+                scenario.scripted.client.sleep(machine.getRemainingDiskDuration());
+            }
             scenario.scripted.client.sleep(Duration.ofSeconds(10));
             runBuild(scenario);
             assertThat(listIndexHolders(scenario)).contains(SLOW_WORKER);

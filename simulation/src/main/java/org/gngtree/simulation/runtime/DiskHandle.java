@@ -88,9 +88,7 @@ final class DiskHandle implements Disk {
 
     private void waitForDevice() {
         process.getMachine().awaitDisk();
-        process.sleepUntilRecovery(
-                process.getMachine().drawWorkNanos(Scheduler.WorkClass.DISK),
-                process.getMachine().findDiskRecovery(Scheduler.WorkClass.DISK));
+        process.sleepNanos(process.getMachine().drawWorkNanos(Scheduler.WorkClass.DISK));
     }
 
     private void finishOperation(Operation operation, String name, @Nullable SimulatedFile file) {

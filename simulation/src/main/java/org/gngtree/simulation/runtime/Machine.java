@@ -1,8 +1,8 @@
 package org.gngtree.simulation.runtime;
 
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.runtime.Scheduler;
 
@@ -20,7 +20,7 @@ public final class Machine {
     private long wallClockOffsetMillis;
     private CompletableFuture<Void> diskResponse = CompletableFuture.completedFuture(null);
     private int diskSlowdown = 1;
-    private CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
+    private long diskEndNanos;
     private int searchSlowdown = 1;
     private int backgroundSlowdown = 1;
     private boolean isProcessorBusy;
@@ -90,18 +90,9 @@ public final class Machine {
         diskSlowdown = factor;
     }
 
-    /** Ends the slowdown, and the operations that it has lengthened. */
-    public void recoverDisk() {
-        diskSlowdown = 1;
-        diskRecovery.complete(null);
-        diskRecovery = new CompletableFuture<>();
-    }
-
-    /** Returns the future that ends the delay of work of {@code workClass} that starts now, if a slow disk lengthens it. */
-    Optional<CompletableFuture<Void>> findDiskRecovery(Scheduler.WorkClass workClass) {
-        return diskSlowdown > 1 && (workClass == Scheduler.WorkClass.DISK || workClass == Scheduler.WorkClass.UPLOAD)
-                ? Optional.of(diskRecovery)
-                : Optional.empty();
+    /** Returns the time until all disk operations that have started have ended. */
+    public Duration getRemainingDiskDuration() {
+        return Duration.ofNanos(Math.max(0, diskEndNanos - loop.getNowNanos()));
     }
 
     /** Blocks all new disk work until the returned action runs. */
@@ -145,7 +136,11 @@ public final class Machine {
             case QUERY, EXPENSIVE_QUERY, BATCH_QUERY, MANIFEST, MERGE ->
                 random.drawDelay(hardware.workNanos() / 10 * searchSlowdown);
             case BACKGROUND, SOURCE, SCRUB -> random.drawDelay(hardware.workNanos() * backgroundSlowdown);
-            case DISK, UPLOAD -> random.drawDelay(hardware.diskNanos() * diskSlowdown);
+            case DISK, UPLOAD -> {
+                long delayNanos = random.drawDelay(hardware.diskNanos() * diskSlowdown);
+                diskEndNanos = Math.max(diskEndNanos, loop.getNowNanos() + delayNanos);
+                yield delayNanos;
+            }
             // Like the application of commands, the coding of the simulation's small catalogs takes no time.
             case CATALOG -> 0;
         };

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -149,29 +148,21 @@ public final class SimulatedProcess implements Scheduler {
             machine.awaitDisk();
         }
         long typicalNanos = machine.drawWorkNanos(workClass);
-        Optional<CompletableFuture<Void>> recovery = machine.findDiskRecovery(workClass);
-        sleepForWork(typicalNanos, recovery);
+        sleepForWork(typicalNanos);
         try {
             return work.run();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         } finally {
-            sleepForWork(typicalNanos, recovery);
+            sleepForWork(typicalNanos);
         }
     }
 
     /** Half of the duration passes before the work, and half after it. */
-    private void sleepForWork(long durationNanos, Optional<CompletableFuture<Void>> recovery) {
+    private void sleepForWork(long durationNanos) {
         if (durationNanos > 0) {
-            sleepUntilRecovery(durationNanos / 2, recovery);
+            sleepNanos(durationNanos / 2);
         }
-    }
-
-    /** Sleeps for {@code delayNanos}, or until {@code recovery} has completed. */
-    void sleepUntilRecovery(long delayNanos, Optional<CompletableFuture<Void>> recovery) {
-        CompletableFuture<Void> timer = startTimer(Duration.ofNanos(delayNanos));
-        recovery.ifPresent(future -> future.thenRun(() -> scheduleEvent(0, () -> timer.complete(null))));
-        timer.join();
     }
 
     /**
