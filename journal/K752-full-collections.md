@@ -76,3 +76,20 @@ No test counts full collections, which depend on timing.
 
 With all of these changes, the three plain nights on 400 workers had 1, 8 and 7 full collections in all, of about 0.35 s. Those that were read left 0.9 to 1.0 GB, so the heap was not full.
 Nights with 10 million rows on each of 30 workers had 1 to 82 without a fault, and up to 450 in an overload. The bug stays open.
+
+## Three further causes
+
+They were found by reading and by counting allocations. **Their effect on full collections was not measured on separate machines.** A one-core worker with 3.5M rows and 770 MiB, which are the proportions of 10M rows,
+had none in four builds before these changes, without replicas or queries. Its heap stood at 68 to 75% during `shards`, and it ran 37 marking cycles.
+
+| Cause | Fix |
+|---|---|
+| A worker is sent three tasks. Three small shards fitted the memory of two slots, so the third allocated a further block of full size, which was discarded afterwards | A task reserves the memory of a full shard. Where three of these fit, the pool keeps three blocks |
+| A shard of under half the size got a block of its own size, which then took the place of a full one in the pool | Every block has the full size |
+| Each patch allocated a table of 36 MB, about 46 times in a night of 10M rows. Unused ones stayed until the next young collection | Patches pass their table on, by a weak reference |
+
+In `ShardPriorityTest`, three builds now allocate 3 blocks instead of 7 to 10. `gngtree_build_row_blocks_total` counts them. `PatchTest.patchesShareOneTableWhateverItHolds` has the table.
+
+**What remains.** A worker whose two versions exceed 3/8 of the heap drops its blocks at each commit, and allocates them again in the next night. `nightsOfALargeVersionShareTheirRowBlocks` shows that, and is expected to fail.
+Keeping them would put 75% of the heap live at the switch, beside the young generation and the night's garbage (calculated); the nights above with kept blocks and both versions had up to 71 full collections.
+The fix is a shard's rows in several arrays, which every construction kernel would have to accept.

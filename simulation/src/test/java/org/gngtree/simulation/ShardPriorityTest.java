@@ -12,6 +12,9 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.WorkCounters;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which indexes a worker keeps when they do not all fit. Every answer is compared with a scan. */
 class ShardPriorityTest extends SmallHeapFixture {
@@ -29,6 +32,36 @@ class ShardPriorityTest extends SmallHeapFixture {
             assertThat(peakBytesByPool.get("shard_cache")).isGreaterThan(8 * HEAP_BYTES * 2 / 5);
             assertThat(workCounters).allMatch(counters -> counters.getCount(WorkCounters.Event.INDEX_LOAD) == 0);
         });
+    }
+
+    /** K752. A task slot has 1/16 of the heap in production, and the worker is sent three tasks at once. */
+    @ParameterizedTest
+    @CsvSource({"16, 2", "32, 3"})
+    void nightsOfASmallVersionShareTheirRowBlocks(int slotsPerHeap, int maxBlockCount) {
+        assertThat(countRowBlocks(slotsPerHeap, 14 * TENTH_HEAP_ROW_COUNT)).isLessThanOrEqualTo(maxBlockCount);
+    }
+
+    /** These are the proportions of 10M rows and 4 GiB. */
+    @Test
+    @ExpectedToFail("K752: a commit drops the row blocks, so the next night needs contiguous regions in a used heap")
+    void nightsOfALargeVersionShareTheirRowBlocks() {
+        assertThat(countRowBlocks(16, 21 * TENTH_HEAP_ROW_COUNT)).isLessThanOrEqualTo(2);
+    }
+
+    /** Returns the row blocks that one worker allocates in three builds. */
+    private long countRowBlocks(int slotsPerHeap, int rowCount) {
+        long heapBytes = 8 * HEAP_BYTES;
+        ScriptedCluster scripted = createCluster(createSettings(1, heapBytes, 64 << 10, heapBytes / slotsPerHeap));
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, rowCount);
+            for (int night = 0; night < 2; night++) {
+                scripted.client.sleep(Duration.ofMinutes(2));
+                awaitCommit(scripted, submitBuild(scripted, 1));
+            }
+        });
+        return workCounters.stream()
+                .mapToLong(counters -> counters.getCount(WorkCounters.Event.ROW_BLOCK))
+                .sum();
     }
 
     /** K752: the row blocks of a builder without a task have no reservation. A delayed commit leaves the worker in that state. */

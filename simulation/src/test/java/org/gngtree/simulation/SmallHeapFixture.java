@@ -111,12 +111,16 @@ abstract class SmallHeapFixture {
     }
 
     static ClusterSettings createSettings(int workerCount, long heapBytes, int maxChunkBytes) {
+        return createSettings(workerCount, heapBytes, maxChunkBytes, heapBytes / 32);
+    }
+
+    static ClusterSettings createSettings(int workerCount, long heapBytes, int maxChunkBytes, long maxSubtreeBytes) {
         return new ClusterSettings(
                 List.of("coordinator-0"),
                 workerCount,
                 heapBytes,
                 maxChunkBytes,
-                heapBytes / 32,
+                maxSubtreeBytes,
                 2 << 10,
                 8,
                 Duration.ofMinutes(5),

@@ -2,7 +2,7 @@ package org.gngtree.cluster.runtime;
 
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Counts the extra work of queries that a lost or slow worker causes on one node. Thread-safe and lock-free. */
+/** Counts the extra work that a lost or slow worker, or a lack of memory, causes on one node. Thread-safe and lock-free. */
 public final class WorkCounters {
     private final AtomicLongArray counts = new AtomicLongArray(Event.values().length);
 
@@ -25,6 +25,8 @@ public final class WorkCounters {
         /** A slow request for rows was duplicated on other replicas. */
         MEASUREMENT_HEDGE,
         /** An index was read from the disk while a request waited for it. */
-        INDEX_LOAD
+        INDEX_LOAD,
+        /** A block for the rows of a shard was allocated, which can need a full collection. */
+        ROW_BLOCK
     }
 }

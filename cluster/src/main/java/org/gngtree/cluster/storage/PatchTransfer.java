@@ -14,6 +14,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.patch.PatchDecoder;
 import org.gngtree.core.patch.PatchEncoder;
+import org.gngtree.core.patch.TablePool;
 import org.gngtree.core.shard.IndexLayout;
 
 /**
@@ -35,6 +36,7 @@ public final class PatchTransfer {
     private final BlobStore store;
     private final BlobTransfer transfer;
     private final BlobReplicator replicator;
+    private final TablePool tablePool = new TablePool();
 
     /** More concurrent patches would only hold memory that the indexes of queries need. */
     private final Semaphore permits;
@@ -95,7 +97,7 @@ public final class PatchTransfer {
             try (var _ = node.memory().reserveBytes(MemoryPool.TRANSFERS, request.patch.size())) {
                 byte[] patch = transfer.loadRemoteBytes(request.patch);
                 runInSlot(request.memoryBytes, () -> {
-                    PatchDecoder decoder = readBase(base, source -> new PatchDecoder(source, base.name()));
+                    PatchDecoder decoder = readBase(base, source -> new PatchDecoder(source, base.name(), tablePool));
                     file.writeContents(WORK_CLASS, output -> {
                         decoder.applyPatch(patch, output);
                         return true;

@@ -29,6 +29,7 @@ final class CodeTable {
     /** A row has this many words with its errors and codes, and one with its id. */
     private final int tileCount;
 
+    private final TablePool pool;
     private final long[] table;
     private final int[] codeOffsets;
     private final int[] columnOffsets;
@@ -39,15 +40,21 @@ final class CodeTable {
     private final int[] lineOffsets;
     private final int[] rowIndexes = new int[BLOCK_ROW_COUNT];
 
-    CodeTable(int columnCount, int rowCount) {
+    CodeTable(int columnCount, int rowCount, TablePool pool) {
+        this.pool = pool;
         this.columnCount = columnCount;
         tileCount = Math.ceilDiv(ERROR_COUNT + columnCount, TILE_SIZE);
-        table = new long[FIRST_ROW_INDEX + Math.multiplyExact(rowCount, tileCount + 1)];
+        table = pool.acquireTable(FIRST_ROW_INDEX + Math.multiplyExact(rowCount, tileCount + 1));
         codeOffsets = new int[columnCount];
         columnOffsets = new int[tileCount * TILE_SIZE];
         lines = new byte[columnOffsets.length * LINE_BYTES];
         lineOffsets = new int[columnOffsets.length];
         Arrays.setAll(lineOffsets, line -> line * LINE_BYTES);
+    }
+
+    /** Returns the memory to the pool. This table must not be used afterwards. */
+    void releaseMemory() {
+        pool.releaseTable(table);
     }
 
     /** Returns the size of a frame buffer. The scratch space has the errors in whole lines, and a line for the columns that only fill a tile. */

@@ -31,12 +31,14 @@ public final class PatchDecoder {
     private LongBuffer ids = LongBuffer.allocate(0);
 
     /** Reads the rows of {@code base} in one pass. It is not used afterwards. */
-    public PatchDecoder(ByteSource base, String baseInstanceId) throws IOException {
+    public PatchDecoder(ByteSource base, String baseInstanceId, TablePool pool) throws IOException {
         IndexDirectory directory = IndexDirectory.readFrom(base, baseInstanceId);
         dimension = IndexLayout.readDimension(directory);
         int maxRowCount = Math.toIntExact(directory.summary().getRowCount());
         table = new CodeTable(
-                new CodeFrame(dimension, 0).getColumnCount(), maxRowCount + PatchEncoder.countMaxArrivals(maxRowCount));
+                new CodeFrame(dimension, 0).getColumnCount(),
+                maxRowCount + PatchEncoder.countMaxArrivals(maxRowCount),
+                pool);
         int firstRow = 0;
         for (IndexLayout.Segment segment : loadCodes(base, directory).listSegments()) {
             table.setIds(firstRow, segment.ids());
@@ -56,7 +58,7 @@ public final class PatchDecoder {
         }
     }
 
-    /** Writes the file. If {@code patch} was encoded for another base, it writes wrong bytes or throws an unchecked exception. */
+    /** Writes the file. Call it once. If {@code patch} was encoded for another base, it writes wrong bytes or throws an unchecked exception. */
     public void applyPatch(byte[] patch, OutputStream output) throws IOException {
         for (ByteBuffer buffer = Buffers.wrap(patch); buffer.remaining() > Long.BYTES; ) {
             byte type = buffer.get();
@@ -69,6 +71,7 @@ public final class PatchDecoder {
                 default -> throw new IllegalArgumentException("patch has the unknown operation type " + type);
             }
         }
+        table.releaseMemory();
     }
 
     private void writeCodes(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PatchTest {
     private static final String INSTANCE_ID = "test";
     private static final int LEAF_SIZE = 512;
+
+    private final TablePool pool = new TablePool();
+
+    /** K752. The test's reference keeps the collector from clearing that of the pool. */
+    @Test
+    void patchesShareOneTableWhateverItHolds() throws IOException {
+        RowBlock rows = generateRows(6000, 64);
+        byte[] base = writeFile(buildContent(selectRows(rows, row -> row % 20 != 0)));
+        byte[] file = writeSuccessor(selectRows(rows, row -> row % 20 != 1), base);
+        byte[] patch = encodePatch(file, base).orElseThrow();
+        long[] table = pool.acquireTable(1 << 20);
+        Arrays.fill(table, -1);
+        pool.releaseTable(table);
+
+        assertThat(applyPatch(patch, base)).isEqualTo(file);
+        assertThat(applyPatch(patch, base)).isEqualTo(file);
+
+        assertThat(Arrays.stream(table).filter(word -> word != -1).count()).isGreaterThan(rows.getRowCount());
+        assertThat(pool.acquireTable(1)).isSameAs(table);
+    }
 
     /** The dimensions have partial words, partial stages, and one or two packed stages. */
     @ParameterizedTest
@@ -195,9 +216,9 @@ class PatchTest {
                 new ArrayByteSource(file), INSTANCE_ID, IndexLayout.readFrom(new ArrayByteSource(base), INSTANCE_ID));
     }
 
-    private static byte[] applyPatch(byte[] patch, byte[] base) throws IOException {
+    private byte[] applyPatch(byte[] patch, byte[] base) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        new PatchDecoder(new ArrayByteSource(base), INSTANCE_ID).applyPatch(patch, output);
+        new PatchDecoder(new ArrayByteSource(base), INSTANCE_ID, pool).applyPatch(patch, output);
         return output.toByteArray();
     }
 }

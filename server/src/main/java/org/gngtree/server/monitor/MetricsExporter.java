@@ -107,6 +107,9 @@ public final class MetricsExporter {
                 case INDEX_LOAD ->
                     Counter.builder("gngtree.query.index.loads")
                             .description("Index files that this node loaded while a request waited");
+                case ROW_BLOCK ->
+                    Counter.builder("gngtree.build.row.blocks")
+                            .description("Blocks that this node allocated for the rows of shards");
             };
             builder.register(registry).increment((double) counters.getCount(event));
         }

@@ -6,11 +6,12 @@ import java.util.Deque;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.core.data.RowBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row blocks in which this worker builds shards, one per task slot. They are kept from build to build, because the heap of a running
+ * The row blocks in which this worker builds shards, one per running task. They are kept from build to build, because the heap of a running
  * build may lack that many contiguous regions, and only a full collection would create them. See journal/K752-full-collections.md. Thread-safe.
  *
  * <p>A free block has no reservation. It is dropped once the pools need its memory, and softly referenced until then.
@@ -18,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class ShardBlockPool {
     private final MemoryBudget memory;
     private final int slotCount;
+    private final WorkCounters counters;
     private final Deque<SoftReference<RowBlock>> freeBlocks = new ArrayDeque<>();
 
-    ShardBlockPool(MemoryBudget memory, int slotCount) {
+    ShardBlockPool(MemoryBudget memory, int slotCount, WorkCounters counters) {
+        this.counters = counters;
         this.memory = memory;
         this.slotCount = slotCount;
     }
@@ -33,16 +36,16 @@ final class ShardBlockPool {
                 return block;
             }
         }
-        // The memory of the task slots admits many small shards at once.
-        long capacity = rowCount < targetRowCount / 2 ? rowCount : targetRowCount + targetRowCount / 4;
-        return new RowBlock(dimension, Math.toIntExact(Math.max(rowCount, capacity)));
+        counters.addCount(WorkCounters.Event.ROW_BLOCK, 1);
+        return new RowBlock(dimension, Math.toIntExact(Math.max(rowCount, targetRowCount + targetRowCount / 4)));
     }
 
     /** Takes back a block that no thread uses any longer, without its payloads. */
     synchronized void releaseBlock(RowBlock block) {
         RowBlock emptyBlock = block.shareRows();
         emptyBlock.clear();
-        if (freeBlocks.size() < slotCount) {
+        // A worker runs one task more than it has slots if its memory suffices.
+        if (freeBlocks.size() <= slotCount) {
             freeBlocks.addFirst(new SoftReference<>(emptyBlock));
         }
     }

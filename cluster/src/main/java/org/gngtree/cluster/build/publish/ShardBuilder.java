@@ -53,7 +53,7 @@ public final class ShardBuilder {
         this.store = store;
         this.shuffle = shuffle;
         this.recorder = recorder;
-        blockPool = new ShardBlockPool(node.memory(), node.getTaskSlotCount());
+        blockPool = new ShardBlockPool(node.memory(), node.getTaskSlotCount(), node.workCounters());
         versionLoader.setMemoryReleaser(blockPool::dropBlocks);
         storerServices = new ShardStorer.Services(
                 node, store, transfer, replicator, patches, codebooks, recorder, versionLoader);

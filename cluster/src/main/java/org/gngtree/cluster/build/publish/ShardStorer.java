@@ -177,8 +177,10 @@ final class ShardStorer implements AutoCloseable {
         return fits;
     }
 
+    /** A smaller shard takes a whole block of the {@link ShardBlockPool} too. Admitting more of them would allocate further blocks. */
     private long estimateTaskBytes(long payloadByteCount) {
-        return BuildSizing.estimateSubtreeBytes(input.parameters(), rowCount, input.dimension())
+        return BuildSizing.estimateSubtreeBytes(
+                        input.parameters(), Math.max(rowCount, input.subtreeRowLimit()), input.dimension())
                 + BuildColumns.estimateMemoryBytes(rowCount, payloadByteCount);
     }
 

@@ -6,6 +6,7 @@ import java.lang.ref.WeakReference;
 import org.gngtree.cluster.query.ManualScheduler;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.core.data.RowBlock;
 import org.junit.jupiter.api.Test;
 
@@ -16,11 +17,11 @@ class ShardBlockPoolTest {
     private static final long HEAP_BYTES = 1 << 20;
 
     private final MemoryBudget memory = new MemoryBudget(new ManualScheduler(), HEAP_BYTES);
-    private final ShardBlockPool pool = new ShardBlockPool(memory, 2);
+    private final ShardBlockPool pool = new ShardBlockPool(memory, 2, new WorkCounters());
 
     @Test
     void shardsOfUnequalSizesShareOneArray() {
-        RowBlock block = acquireBlock(600);
+        RowBlock block = acquireBlock(100);
         float[] values = block.getValues();
         for (int rowCount : new int[] {1250, 100, 1100, 600}) {
             block.addRow(1, new float[DIMENSION], 0);
@@ -37,9 +38,7 @@ class ShardBlockPoolTest {
 
     @Test
     void otherShardsGetBlocksOfTheirOwnSize() {
-        RowBlock smallBlock = acquireBlock(100);
-        assertThat(smallBlock.getIds()).hasSize(100);
-        pool.releaseBlock(smallBlock);
+        pool.releaseBlock(acquireBlock(100));
         RowBlock largeBlock = acquireBlock(1251);
         assertThat(largeBlock.getIds()).hasSize(1251);
         pool.releaseBlock(largeBlock);
