@@ -173,12 +173,15 @@ public final class ShardIndex {
      */
     public synchronized long pageOutCodes(CodeFile file) {
         long previousBytes = memoryBytes;
+        if (isPagedOut && loadedColumns.isEmpty()) {
+            return 0;
+        }
+        loadedColumns.clear();
         if (!isPagedOut) {
             isPagedOut = true;
-            loadedColumns.clear();
             subtrees.forEach(subtree -> subtree.pageOutCodes(file));
-            memoryBytes = sumMemoryBytes();
         }
+        memoryBytes = sumMemoryBytes();
         return previousBytes - memoryBytes;
     }
 

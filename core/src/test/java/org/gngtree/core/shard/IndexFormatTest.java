@@ -102,6 +102,19 @@ class IndexFormatTest {
     }
 
     @Test
+    void columnThatIsLoadedAfterTheCodesArePagedOutCanBeFreed() throws IOException {
+        byte[] file = writeFile(IndexFormat.RELOCATABLE, SUBTREES);
+        ShardIndex index = openFile(file);
+        index.pageOutCodes(_ -> {});
+        long pagedOutBytes = index.getMemoryBytes();
+        index.loadColumn("id", new ArrayByteSource(file));
+
+        assertThat(index.pageOutCodes(_ -> {})).isPositive();
+        assertThat(index.findLoadedColumn("id")).isNull();
+        assertThat(index.getMemoryBytes()).isEqualTo(pagedOutBytes);
+    }
+
+    @Test
     void damagedColumnIsDetectedWhenItIsRead() throws IOException {
         byte[] file = writeFile(IndexFormat.RELOCATABLE, SUBTREES);
         IndexDirectory.Part part =

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.edit.DeletionMasks;
 import org.gngtree.cluster.membership.NodeContext;
@@ -14,6 +16,7 @@ import org.gngtree.cluster.query.SearchRequest;
 import org.gngtree.cluster.query.cache.ShardCache;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.frames.ShardAttributes;
 import org.gngtree.core.search.RowMask;
@@ -27,9 +30,13 @@ final class FilterMasks {
 
     private final DeletionMasks deletionMasks;
 
+    /** An evaluation keeps its columns even if the cache drops them, and those of one shard can fill a task slot. */
+    private final Semaphore loadPermits;
+
     FilterMasks(NodeContext node, DeletionMasks deletionMasks) {
         this.deletionMasks = deletionMasks;
         this.node = node;
+        this.loadPermits = new Semaphore(node.getTaskSlotCount(), true);
         this.cache = new MaskCache(node.memory(), node.scheduler());
     }
 
@@ -87,8 +94,15 @@ final class FilterMasks {
     }
 
     private RowMask computeMask(SearchRequest request, int shardIndex, ShardCache.Lease lease) {
-        RowFilter filter = request.filter();
         DeletionMasks.Mask edits = deletionMasks.loadMask(request.snapshot(), shardIndex, lease.getShard());
+        Supplier<RowMask> evaluation = () -> evaluateFilter(request.filter(), edits, lease);
+        return request.filter().listColumns().stream()
+                        .allMatch(column -> lease.getShard().findLoadedColumn(column.key()) != null)
+                ? evaluation.get()
+                : Tasks.runWithPermit(loadPermits, evaluation);
+    }
+
+    private RowMask evaluateFilter(RowFilter filter, DeletionMasks.Mask edits, ShardCache.Lease lease) {
         RowMask liveRows = edits.liveRows();
         ShardAttributes attributes = new ShardAttributes(lease.getShard(), lease::loadColumn);
         try {
