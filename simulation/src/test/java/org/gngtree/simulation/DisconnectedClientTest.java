@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ExecutionPlan;
@@ -14,6 +17,7 @@ import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,6 +54,31 @@ class DisconnectedClientTest {
         });
     }
 
+    /** Directly after a commit the standby replicas lack their indexes, and a query reaches them once the first replicas are down. */
+    @Test
+    void disconnectEndsTheSearchesThatWaitForAnIndex() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            scripted.cluster.getNodes().forEach(node -> node.getMachine().setBackgroundSlowdown(10_000));
+            QueryRequest request = QueryRequest.createKnn(scripted.dataset.getRow(0), 1);
+            Map<SimulatedNode, AtomicInteger> searchCounts = new LinkedHashMap<>();
+            scripted.cluster.getNodes().forEach(node -> searchCounts.put(node, scenario.countSearches(node)));
+            assertThat(tryQuery(request, "coordinator-0")).isTrue();
+            List<SimulatedNode> searchedWorkers =
+                    scripted.cluster.listNodes(node -> searchCounts.get(node).get() > 0);
+            searchedWorkers.forEach(worker -> worker.getMachine().killProcess());
+            setSearchSlowdown(1_000_000);
+
+            assertThat(tryQuery(request, "coordinator-0")).isFalse();
+            assertThat(scenario.sumReservedBytes("small_searches")).isPositive();
+            scripted.client.sleep(Duration.ofSeconds(1));
+
+            assertThat(scenario.sumReservedBytes("small_searches")).isZero();
+            setSearchSlowdown(1);
+            scripted.cluster.getNodes().forEach(node -> node.getMachine().setBackgroundSlowdown(1));
+            searchedWorkers.forEach(scripted.cluster::startNode);
+        });
+    }
+
     @Test
     void retriesDoNotSustainAnOverload() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
@@ -82,12 +111,16 @@ class DisconnectedClientTest {
         return outcomes;
     }
 
-    /** Returns whether the answer arrives within {@link #CLIENT_TIMEOUT}. */
     private boolean tryQuery(QueryRequest request) {
+        return tryQuery(request, "worker-0");
+    }
+
+    /** Returns whether the answer arrives within {@link #CLIENT_TIMEOUT}. */
+    private boolean tryQuery(QueryRequest request, String receiver) {
         AtomicBoolean isConnected = new AtomicBoolean(true);
         RequestContext context = new RequestContext(null, null, isConnected::get);
         CompletableFuture<Answer> call = tasks.forkTask(() -> scripted.client.callNode(
-                scripted.cluster.getNode("worker-0"),
+                scripted.cluster.getNode(receiver),
                 api -> context.callAsCurrent(() -> api.runQuery(scripted.dataset.getName(), request))));
         boolean isAnswered = tasks.awaitDone(call, CLIENT_TIMEOUT) && !call.isCompletedExceptionally();
         isConnected.set(false);

@@ -138,6 +138,9 @@ public final class SearchScheduler {
 
         /** Calls {@code step}, which should be much shorter than a slice, until it returns false. Dependent actions must not block. */
         public CompletableFuture<Boolean> startSteps(BooleanSupplier step) {
+            if (isCancelled()) {
+                return CompletableFuture.failedFuture(RequestContext.createDisconnectError());
+            }
             Run run = new Run(this, step);
 
             expectProgressWithin(STEP_TIMEOUT);

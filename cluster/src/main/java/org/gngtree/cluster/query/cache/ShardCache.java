@@ -106,7 +106,7 @@ public final class ShardCache {
         return Optional.ofNullable(entries.get(name)).map(Lease::new);
     }
 
-    /** Returns a lease once index {@code name} is loaded. The caller must hold no other lease while it waits. */
+    /** Returns a lease once index {@code name} is loaded. The caller must hold no other lease while it waits, and may fail the future to stop waiting. */
     public CompletableFuture<Lease> acquireShard(String name) {
         CompletableFuture<Lease> lease = new CompletableFuture<>();
         synchronized (this) {
@@ -178,13 +178,15 @@ public final class ShardCache {
         long byteCount = estimateBytes(name);
         ShardPriority priority = getPriority(name, false);
         boolean isUrgent = priority == ShardPriority.SERVING && matchesEntry(name, this::isInUse);
-        // The size of a running load is not yet that of an entry.
-        long requiredBytes = byteCount + residentBytes.get() - sumEntryBytes(ShardPriority.STANDBY);
-        if (isUrgent) {
-            shrinkEntries(priority, requiredBytes, entry -> !isInUse(entry), this::pageOutEntry);
-        }
-        if (computeFreeBytes(priority) < requiredBytes) {
-            return false;
+        if (!fitsBesideAllIndexes(priority, byteCount)) {
+            // The size of a running load is not yet that of an entry.
+            long requiredBytes = byteCount + residentBytes.get() - sumEntryBytes(ShardPriority.STANDBY);
+            if (isUrgent) {
+                shrinkEntries(priority, requiredBytes, entry -> !isInUse(entry), this::pageOutEntry);
+            }
+            if (computeMissingBytes(priority, requiredBytes) > 0) {
+                return false;
+            }
         }
         displaceEntries(priority, byteCount);
         // Searches that read paged-out codes can starve background work, which would then never end their overload.
@@ -202,7 +204,12 @@ public final class ShardCache {
             return;
         }
         try (loaded) {
-            takeWaiters(name).forEach(waiter -> waiter.complete(new Lease(loaded.entry)));
+            for (CompletableFuture<Lease> waiter : takeWaiters(name)) {
+                Lease lease = new Lease(loaded.entry);
+                if (!waiter.complete(lease)) {
+                    lease.close();
+                }
+            }
         }
     }
 
@@ -271,13 +278,13 @@ public final class ShardCache {
     /** Returns whether {@code loaded} fits, if necessary without its codes and those of other indexes of its {@code priority}. */
     private boolean tryMakeRoom(Entry loaded, ShardPriority priority) {
         shrinkEntries(priority, loaded.shard.getMemoryBytes(), entry -> !isInUse(entry), this::pageOutEntry);
-        if (computeFreeBytes(priority) < loaded.shard.getMemoryBytes()) {
+        if (computeMissingBytes(priority, loaded.shard.getMemoryBytes()) > 0) {
             pageOutEntry(loaded);
         }
         long byteCount = loaded.shard.getMemoryBytes();
         shrinkEntries(priority, byteCount, _ -> true, this::pageOutEntry);
         shrinkEntries(priority, byteCount, entry -> !isInUse(entry), this::evictEntry);
-        return computeFreeBytes(priority) >= byteCount;
+        return computeMissingBytes(priority, byteCount) == 0;
     }
 
     private void enforceLimits() {
@@ -288,7 +295,7 @@ public final class ShardCache {
 
     /** Takes the memory for a load of {@code byteCount} bytes from the lower priorities, as far as it will fit its own {@code priority}. */
     private void displaceEntries(ShardPriority priority, long byteCount) {
-        long addedBytes = Math.min(byteCount, computeFreeBytes(priority));
+        long addedBytes = byteCount - computeMissingBytes(priority, byteCount);
         for (ShardPriority other : ShardPriority.values()) {
             if (other.compareTo(priority) > 0) {
                 enforceLimit(other, addedBytes);
@@ -306,8 +313,8 @@ public final class ShardCache {
     /** Applies {@code action} to the entries of {@code priority} that match {@code filter}, least recently used first, until {@code addedBytes} fit. */
     private void shrinkEntries(
             ShardPriority priority, long addedBytes, Predicate<Entry> filter, Consumer<Entry> action) {
-        long missingBytes = addedBytes - computeFreeBytes(priority);
-        if (missingBytes <= 0) {
+        long missingBytes = computeMissingBytes(priority, addedBytes);
+        if (missingBytes == 0) {
             return;
         }
         for (Entry entry : listEntriesByLastUse()) {
@@ -319,8 +326,19 @@ public final class ShardCache {
         }
     }
 
-    private long computeFreeBytes(ShardPriority priority) {
-        return priority.computeLimitBytes(node.memory(), node.getCatalog()) - sumEntryBytes(priority);
+    /** Returns by how much {@code addedBytes} would exceed the limit of {@code priority}. It visits the entries only if the cache is that full. */
+    private long computeMissingBytes(ShardPriority priority, long addedBytes) {
+        return fitsBesideAllIndexes(priority, addedBytes)
+                ? 0
+                : Math.max(
+                        0,
+                        addedBytes
+                                + sumEntryBytes(priority)
+                                - priority.computeLimitBytes(node.memory(), node.getCatalog()));
+    }
+
+    private boolean fitsBesideAllIndexes(ShardPriority priority, long addedBytes) {
+        return residentBytes.get() + addedBytes <= priority.computeLimitBytes(node.memory(), node.getCatalog());
     }
 
     private ShardPriority getPriority(Entry entry) {

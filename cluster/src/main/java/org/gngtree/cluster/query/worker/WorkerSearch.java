@@ -94,9 +94,12 @@ final class WorkerSearch {
         }
         int shard = remainingShards.nextSetBit(0);
         job.expectProgressWithin(LOAD_TIMEOUT);
-        return services.shards
-                .acquireShard(request.getBuild().getIndexName(shard))
-                .thenApply(lease -> new TreeMap<>(Map.of(shard, lease)));
+        CompletableFuture<ShardCache.Lease> load =
+                services.shards.acquireShard(request.getBuild().getIndexName(shard));
+        // Unlike an action on the cancellation alone, this keeps no finished lease, and so no evicted index, in memory.
+        CompletableFuture.anyOf(load, job.getCancellation())
+                .thenRun(() -> load.completeExceptionally(RequestContext.createDisconnectError()));
+        return load.thenApply(lease -> new TreeMap<>(Map.of(shard, lease)));
     }
 
     /** Returns the masks of those of {@code leases} that have deleted rows. Cached masks need no other thread. */
