@@ -28,7 +28,6 @@ import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.node.ClusterNode;
-import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.NodeFactory;
@@ -36,8 +35,8 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches with {@code include_unindexed} after each kind of change, without a retry, and compares the answers with the model's scan. */
 class UnindexedRowsTest {
@@ -323,34 +322,21 @@ class UnindexedRowsTest {
     }
 
     /** Each dataset is below the capacity of 18 MiB, and the three workers cache 24 MiB together. */
-    @Test
-    @ExpectedToFail("K810: the unindexed rows of two datasets evict each other, and no build is submitted")
-    void unindexedRowsOfTwoDatasetsStayCachedOrAreIndexed() {
-        List<MemoryBudget> budgets = new ArrayList<>();
-        ScriptedCluster scripted = createSmallCluster((descriptor, settings, runtime, log) -> {
-            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, FeatureLevels.SUPPORTED);
-            budgets.add(node.getMemoryBudget());
-            node.start();
-            return node.getApi();
-        });
+    @ParameterizedTest
+    @CsvSource({"0, true", "10, false"})
+    void unindexedRowsOfTwoDatasetsAreIndexedIfQueriesUseBoth(int idleMinutes, boolean expectsBuild) {
+        ScriptedCluster scripted = createSmallCluster();
         Client caller = scripted.client;
         QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
         scripted.runUnchecked(() -> {
-            List<Long> cachedBytes = new ArrayList<>();
             for (String dataset : List.of("first", "second")) {
                 GenerateRequest request = new GenerateRequest(12_000L, "duplicates", 1L, 256, null);
                 caller.callWithRetries("generate", api -> api.generateDataset(dataset, request, dataset));
                 caller.tryWithRetries("query", ErrorCode.CONFLICT, api -> api.runQuery(dataset, query));
-                cachedBytes.add(budgets.stream()
-                        .flatMap(budget -> budget.listUsage().stream())
-                        .filter(usage -> usage.poolName().equals("tail_cache"))
-                        .mapToLong(MemoryBudget.Usage::reservedBytes)
-                        .sum());
+                caller.sleep(Duration.ofMinutes(idleMinutes).plusSeconds(5));
             }
 
-            if (scripted.builds.listBuilds().isEmpty()) {
-                assertThat(cachedBytes.getLast()).isEqualTo(2 * cachedBytes.getFirst());
-            }
+            assertThat(!scripted.builds.listBuilds().isEmpty()).isEqualTo(expectsBuild);
         });
     }
 

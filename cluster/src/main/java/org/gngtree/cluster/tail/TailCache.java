@@ -7,11 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.AutomaticBuilds;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.cluster.catalog.Snapshot;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
@@ -40,6 +43,9 @@ final class TailCache {
     private static final Duration INDEXED_TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
+
+    /** A run that no query has searched for this long makes way for others without a build. */
+    private static final Duration ACTIVE_TIMEOUT = Duration.ofMinutes(5);
 
     private final NodeContext node;
     private final EditCache edits;
@@ -98,7 +104,7 @@ final class TailCache {
             // The cached runs stem from a later snapshot, which lacks a removed file.
             selection = collectRows(scope, List.of(), true);
         }
-        addRuns(cached, selection.parts.stream().map(SelectedRows::run).toList());
+        addRuns(cached, selection.parts.stream().map(SelectedRows::run).toList(), /* isLoad= */ true);
         return selection;
     }
 
@@ -202,8 +208,8 @@ final class TailCache {
                         "Merging unindexed rows",
                         () -> addRuns(
                                 cached,
-                                List.of(builder.mergeRuns(
-                                        scope.dataset.dimension(), range, scope.editRevision, parts))));
+                                List.of(builder.mergeRuns(scope.dataset.dimension(), range, scope.editRevision, parts)),
+                                /* isLoad= */ false));
                 cached.mergePermit.release();
             });
         }
@@ -226,9 +232,12 @@ final class TailCache {
         parts.forEach(part -> cached.useNanoTimes.replace(part.run(), cached.useNanoTime));
     }
 
-    /** Evicts the least recently used runs above the limit of the pool or of all pools. */
-    private synchronized void addRuns(CachedSegment cached, List<TailRun> runs) {
+    /** Evicts the least recently used runs above the limit of the pool or of all pools. A merged run, unlike a loaded one, only briefly adds to those that it supersedes. */
+    private synchronized void addRuns(CachedSegment cached, List<TailRun> runs, boolean isLoad) {
         runs.forEach(run -> cached.useNanoTimes.put(run, node.scheduler().getNanoTime()));
+        if (isLoad) {
+            findDatasetToIndex().ifPresent(this::startBuildRequest);
+        }
         while (computeMemoryBytes() > node.memory().getLimitBytes(MemoryPool.TAIL_CACHE)
                 || !reservation.fitsTotal(computeMemoryBytes())) {
             TailRun oldest = segments.values().stream()
@@ -239,6 +248,40 @@ final class TailCache {
             segments.values().forEach(segment -> segment.useNanoTimes.remove(oldest));
         }
         reservation.forceResize(computeMemoryBytes());
+    }
+
+    /** Returns the dataset with the most bytes if the runs that queries use exceed the pool. {@link TailPlan} sees only one dataset. */
+    private Optional<String> findDatasetToIndex() {
+        Catalog catalog = node.getCatalog();
+        Map<String, Long> bytesByDataset = new TreeMap<>();
+        segments.forEach((key, cached) -> key.dataset
+                .findDataset(catalog)
+                .ifPresent(dataset -> cached.useNanoTimes.forEach((run, useNanoTime) -> {
+                    if (!node.tasks().hasElapsed(useNanoTime, ACTIVE_TIMEOUT)
+                            && dataset.isUnindexed(run.getRange().lastId())) {
+                        bytesByDataset.merge(dataset.name(), run.computeMemoryBytes(), Long::sum);
+                    }
+                })));
+        long activeBytes =
+                bytesByDataset.values().stream().mapToLong(Long::longValue).sum();
+        return bytesByDataset.size() > 1 && activeBytes > node.memory().getLimitBytes(MemoryPool.TAIL_CACHE)
+                ? bytesByDataset.entrySet().stream()
+                        .max(Map.Entry.comparingByValue())
+                        .map(Map.Entry::getKey)
+                : Optional.empty();
+    }
+
+    private void startBuildRequest(String dataset) {
+        node.scheduler()
+                .startThread(() -> Tasks.tryAction("Submitting a build of " + dataset, () -> {
+                    Snapshot snapshot = Snapshot.fromCatalogWithUnindexed(node.getCatalog(), dataset);
+                    AutomaticBuilds.requestBuild(
+                            snapshot.catalog(),
+                            snapshot.dataset(),
+                            snapshot.version(),
+                            node.scheduler().getEpochMillis(),
+                            node.catalogClient()::submitCommand);
+                }));
     }
 
     private long computeMemoryBytes() {
