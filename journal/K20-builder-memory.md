@@ -17,8 +17,9 @@ missing partitions. The pulls of training samples use it too. A shard's writer r
 partitions are requested again. A writer waits while sorts fill their pool, and the reverse. These costs were not timed alone; [K18](K18-build-starvation.md) has
 build times that include them. The bug's script still passes.
 
-**Still outside the pools.** One reply per call in flight: the transfer size, plus at most one partition's part. A relay of the `two_hop` plan, which is not the
-default, still joins the rows of its sources in one message.
+**Still outside the pools.** One reply per call in flight: the transfer size, plus at most one partition's part. The `two_hop` plan no longer exists.
+A pull has about four transfers of 2 MiB in flight, and at most six calls with large replies. Reserving them in `transfers` could deadlock, because their source may need that pool to read its rows, so they stay in the part of the heap that
+[no pool can take](K960-total-of-reservations.md). No crash was reproduced.
 
 **Tests.** `PullRepliesTest.eachReplyIsConsumedBeforeTheNextIsRequested` failed when the new class was changed to hold its replies as before.
 `SmallHeapTest.indexWriterReservesItsBuffers` failed without the reservation.

@@ -36,8 +36,7 @@ Neither version's column readers can be bounded by their settings.
 - A footer is refused by its stored length before it is parsed. Several tasks could still parse one each at once, in no pool, so a worker and the command now reserve it first.
 
 **Limits.** The count of losses is in the receiving node's memory. That node avoids the only task of a request and any retried
-task, but among many tasks it can be the first to be lost, and the client then repeats its request elsewhere. A page that is much
-larger than the sampled ones is within the limit but not reserved.
+task, but among many tasks it can be the first to be lost, and the client then repeats its request elsewhere.
 
 **Cost.** Parquet pages are decoded on one thread without prefetching, and a file with hundreds of columns takes about one S3
 request per page; the speed was not compared on an idle machine. A file that needs more than a third of a worker's heap is
@@ -47,6 +46,19 @@ each Parquet task makes one more read.
 **What remains.** The first fix gave 500 at the second loss, even for unrelated crashes. That is still so if both workers stay down for 10 minutes; repeating the command resumes it.
 The receiving node then observes exactly what a fatal file causes where nothing restarts a node: `FatalLoadTest.taskEndsAtMostTwoWorkers` and its expected failure differ only in what a third
 worker would suffer. A dead worker cannot report the cause, and the kernel ends a process without memory by the same signal as an operator. Status 503 would not do, because the client's
-repetition would end two more workers. Decoding in a child process would remove the limit; that was not built.
+repetition would end two more workers.
+
+**A second attempt.** A page that exceeds the sampled ones now grows the reservation, and its task fails with 503 if the node's total has no room. That closes the known way in which a file within the limit could end a worker.
+
+For the status 500, I tried a prototype of a child process: a JVM that inspects and decodes one pyarrow file of 120,000 x 64 rows, which is one chunk. It sent no rows back. Measured on a busy machine:
+
+| | Seconds per chunk | Resident memory |
+|---|--:|--:|
+| A new process, three runs | 1.77 to 1.90 | 245 MB |
+| The later four of five reads in one process | 0.22 to 0.33 | 319 MB |
+
+With too small a heap the child ended with status 3, so its parent would learn the cause. But a process per task is six times slower. A lasting one per task slot takes about 0.3 GB each outside the pools,
+from the page cache of a 4 GiB worker, and the kernel could still choose the worker when memory runs out. It also needs a protocol for rows, columns, S3 keys and the confinement of paths, which the simulation cannot run. I did not finish it.
+Telling a reset connection from a silent machine does not help either: a worker that collects garbage without end is silent too. So the status stays, and repeating the command resumes the import.
 
 **Test.** `DecoderMemoryTest`, `SmallHeapIT.refusesAFileWhosePagesExceedTheHeap` and `FatalLoadTest`.

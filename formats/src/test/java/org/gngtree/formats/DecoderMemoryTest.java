@@ -15,6 +15,7 @@ import org.gngtree.formats.reader.DecoderLimit;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
+import org.gngtree.formats.storage.SourceException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,22 @@ class DecoderMemoryTest {
                 })
                 .isInstanceOf(InvalidVectorFileException.class)
                 .hasMessageContaining("the test allows less");
+    }
+
+    @Test
+    void pageWhoseMemoryIsInUseFailsLikeASourceAndNotLikeADamagedFile() throws IOException {
+        DecoderLimit limit = DecoderLimit.NONE.withReserver(byteCount -> byteCount < 100_000_000);
+        VectorFile file = VectorFiles.inspectFiles(
+                        List.of(describeFile("large-page.parquet")), SampleRows.INTEGER_OPTIONS)
+                .getFirst();
+
+        assertThatThrownBy(() -> {
+                    try (VectorFile.RowCursor cursor = file.openCursor(limit)) {
+                        cursor.readRows(file.rowCount() - 1, 1, new float[file.dimension()], 0);
+                    }
+                })
+                .isInstanceOf(SourceException.class)
+                .hasMessageContaining("retry later");
     }
 
     /** The footer has 1 MiB of zeros, which no parser accepts. */

@@ -202,8 +202,9 @@ public final class FileLoader {
         DecoderLimit limit = sources.createDecoderLimit();
         long decoderBytes = sources.estimateDecoderBytes(input, task.options(), limit);
         VectorFile vectorFile = new VectorFile(input, task.options(), file.rowCount(), List.of());
-        try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
-                VectorFile.RowCursor cursor = sources.runRead(() -> vectorFile.openCursor(limit))) {
+        try (MemoryBudget.Reservation reservation = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
+                VectorFile.RowCursor cursor = sources.runRead(
+                        () -> vectorFile.openCursor(limit.withReserver(reservation::tryGrowWithinTotal)))) {
             if (task.chunkIndexes().isEmpty()) {
                 checkRowCount(cursor);
             }

@@ -20,6 +20,7 @@ import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.formats.OmittedColumnCheck;
@@ -164,8 +165,9 @@ final class LoadSchemas {
                 .max()
                 .orElseThrow();
         LoadRequest.SourceFile first = task.files().getFirst();
-        try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes)) {
-            return sources.runRead(() -> VectorFiles.proposeSchema(inputs, task.options(), limit))
+        try (MemoryBudget.Reservation reservation = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes)) {
+            return sources.runRead(() -> VectorFiles.proposeSchema(
+                            inputs, task.options(), limit.withReserver(reservation::tryGrowWithinTotal)))
                     .orElseThrow(() -> new ApiException(
                             ErrorCode.INVALID_REQUEST,
                             first.location() + ": has 0 rows, but row_count is " + first.rowCount()));

@@ -268,6 +268,11 @@ public final class MemoryBudget {
             return updateSize(() -> canResize(byteCount) ? byteCount : heldBytes) == byteCount;
         }
 
+        /** Grows to at least {@code byteCount} unless that exceeds the total, for work that has begun and proves larger than its estimate. */
+        public boolean tryGrowWithinTotal(long byteCount) {
+            return updateSize(() -> fitsTotal(byteCount) ? Math.max(heldBytes, byteCount) : heldBytes) >= byteCount;
+        }
+
         /** Sets the size whatever the limits are, for memory that is already allocated and bounded by its owner. */
         public void forceResize(long byteCount) {
             updateSize(() -> byteCount);

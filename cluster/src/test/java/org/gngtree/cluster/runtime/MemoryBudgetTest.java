@@ -142,6 +142,17 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void begunWorkOutgrowsItsPoolButNotTheTotal() {
+        budget.reserveBytes(POOL, MEBIBYTE);
+        MemoryBudget.Reservation reservation = budget.reserveBytes(POOL, MEBIBYTE);
+
+        assertThat(reservation.tryGrowWithinTotal(HEAP_BYTES / 2)).isTrue();
+        assertThat(reservation.tryGrowWithinTotal(1)).isTrue();
+        assertThat(reservation.tryGrowWithinTotal(HEAP_BYTES * 7 / 8)).isFalse();
+        assertThat(budget.getReservedBytes(POOL)).isEqualTo(HEAP_BYTES / 2 + MEBIBYTE);
+    }
+
+    @Test
     void requestAboveHalfTheHeapIsRefusedForGood() {
         assertThatThrownBy(() -> new RequestMemory(budget, MemoryPool.SMALL_REQUESTS)
                         .reserveAhead(HEAP_BYTES / 2 + 1, Duration.ZERO))

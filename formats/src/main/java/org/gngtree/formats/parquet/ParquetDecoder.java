@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.gngtree.formats.reader.DecoderLimit;
-import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,7 @@ final class ParquetDecoder implements AutoCloseable {
     }
 
     /** Must precede the allocation. {@code bufferBytes} are needed only while a page is decoded. */
-    void addBytes(long retainedIncrease, long bufferBytes) throws InvalidVectorFileException {
+    void addBytes(long retainedIncrease, long bufferBytes) throws IOException {
         retainedBytes += retainedIncrease;
         maxBufferBytes = Math.max(maxBufferBytes, bufferBytes);
         limit.checkBytes(location, getBytes());

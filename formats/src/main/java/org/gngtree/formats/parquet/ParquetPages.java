@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.commons.io.IOUtils;
-import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of one column in one Parquet row group. Only the dictionary and one data page are held. */
@@ -42,7 +41,7 @@ final class ParquetPages {
     private record Header(PageHeader fields, int storedBytes) {}
 
     ParquetPages(ParquetInput input, ParquetDecoder decoder, ColumnSchema schema, ColumnChunk chunk, int bufferBytes)
-            throws InvalidVectorFileException {
+            throws IOException {
         this.decoder = decoder;
         this.schema = schema;
         this.chunk = chunk.metaData();
