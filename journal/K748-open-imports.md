@@ -12,6 +12,9 @@ Repetitions, commits, edits, builds and removals are never refused. The leader a
 
 From feature level 2 on, a heartbeat states its node's heap. Below it, and for a node that is down, the registered shard size reveals a heap below 2 GiB, and a larger one counts like the leader's.
 
+**The seconds per import.** The report could not explain why each of these imports took 5 s to open. In `LargestRequestsIT`, such requests stalled the leader until it counted all workers as down.
+A thread dump showed the CBOR parser in its table of property names, to which it adds every file name, because those are keys of a map. That table is now off for CBOR; the effect on other messages was not timed. The receiving node's JSON parser still has one.
+
 | Limit | Verdict |
 |---|---|
 | On open imports only | Committed names stay in the catalog |

@@ -5,9 +5,11 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Function;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
@@ -16,7 +18,10 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  */
 public record Codec<T>(Function<T, byte[]> encoder, Function<byte[], T> decoder) {
     /** Refuses unknown fields and omits null ones, so another release can decode a message as long as its new fields are null. */
-    public static final CBORMapper CBOR = CBORMapper.builder()
+    public static final CBORMapper CBOR = CBORMapper.builder(CBORFactory.builder()
+                    // File names are keys of maps, and the parser's table of names takes quadratic time for long ones.
+                    .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                    .build())
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
             .changeDefaultPropertyInclusion(
