@@ -90,7 +90,7 @@ public final class RestoreService {
                     .requireImport(session.id())
                     .state()
                     .isCommitted()) {
-                ingest.parts().loadParts(request, session.id(), partCount, location);
+                ingest.parts().loadParts(session.id(), partCount, location);
             }
             return ingest.imports().commitImport(request, session.id(), partCount, Set.of(), null);
         } catch (ApiException error) {

@@ -91,7 +91,7 @@ public final class PartStore {
     }
 
     /** Has the workers read the parts that the open restore {@code importId} lacks from {@code location}. */
-    public void loadParts(ClientRequest clientRequest, long importId, int partCount, ExportLocation location) {
+    public void loadParts(long importId, int partCount, ExportLocation location) {
         Catalog catalog = node.getCatalog();
         Set<Integer> storedIndexes =
                 catalog.requireOpenImport(importId).chunks().keySet();
@@ -104,9 +104,10 @@ public final class PartStore {
                                     worker,
                                     STORE,
                                     new Request(catalog.revision(), importId, index, null, location));
+                            // Once another attempt has committed the restore, the rejection of this command must not be
+                            // recorded for the request.
                             return node.catalogClient()
-                                    .submitCommand(clientRequest.wrapCommand(
-                                            new ImportCommands.AddChunks(importId, List.of(files))));
+                                    .submitCommand(new ImportCommands.AddChunks(importId, List.of(files)));
                         },
                         (_, _) -> {})
                 .runTasks(
