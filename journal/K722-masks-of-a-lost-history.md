@@ -18,7 +18,7 @@
 | `RecentCatalogs`, `FirstReplicas` | Keyed by `BuildKey`. They only locate the files of a build, which are checksummed |
 | The leader's maps | End with its leadership |
 
-The hash in a `BuildKey` covers the revision but not the corrected values, so those keys rely on build ids that do not recur.
+The hash in a `BuildKey` covers the revision but not the corrected values, so those keys rely on build ids that do not recur. The id of an unfinished build does recur: see [K1020](K1020-restored-build-file-names.md).
 
 **Cost.** One `findHistoryId` per searched shard of a version with edits.
 

@@ -26,6 +26,7 @@ import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.column.ColumnSizes;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.repair.InputRepair;
@@ -110,7 +111,7 @@ public final class BuildQueue {
         long startNanoTime = node.scheduler().getNanoTime();
         while (isUnfinished(buildId)) {
             try {
-                runBuild(leadership.getCatalog().requireBuild(buildId));
+                runBuild(buildId);
                 return;
             } catch (RuntimeException cause) {
                 String reason = String.valueOf(Tasks.toApiException(cause).getMessage());
@@ -137,8 +138,13 @@ public final class BuildQueue {
         }
     }
 
-    private void runBuild(Build build) {
-        if (awaitsDecision(build) || (build.state() == BuildState.QUEUED && !startBuild(build))) {
+    private void runBuild(long buildId) {
+        if (awaitsDecision(leadership.getCatalog().requireBuild(buildId))) {
+            return;
+        }
+        restartAfterRecovery(buildId);
+        Build build = leadership.getCatalog().requireBuild(buildId);
+        if (build.state().isFinal() || (build.state() == BuildState.QUEUED && !startBuild(build))) {
             return;
         }
         Catalog catalog = leadership.getCatalog();
@@ -154,6 +160,21 @@ public final class BuildQueue {
             }
             return true;
         });
+    }
+
+    /** Gives up the file names that a lost history may have used. No command of feature level 1 changes those of a running build. */
+    private void restartAfterRecovery(long buildId) {
+        Catalog catalog = leadership.getRecoveredCatalog();
+        Build build = catalog.requireBuild(buildId);
+        if (!catalog.sharesKeyWithLostHistory(build)) {
+            return;
+        }
+        if (catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
+            leadership.commitCommand(new BuildCommands.RequeueBuild(buildId));
+        } else {
+            long successorId = leadership.commitCommand(BuildCommands.SubmitBuild.fromBuild(build));
+            failBuild(buildId, "a forced recovery has interrupted it; build " + successorId + " replaces it");
+        }
     }
 
     /** Returns whether an uncommitted build waits because its dataset may have {@link LostEdits}, and shows that. */

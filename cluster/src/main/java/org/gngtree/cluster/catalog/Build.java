@@ -96,6 +96,12 @@ public record Build(
                 sources);
     }
 
+    /** Keeps the progress, which never goes backwards. */
+    Build withoutStart() {
+        return new Build(
+                id, specification, BuildState.QUEUED, 0, null, null, null, null, progress, null, null, null, null);
+    }
+
     Build withProgress(Progress newProgress) {
         return new Build(
                 id,

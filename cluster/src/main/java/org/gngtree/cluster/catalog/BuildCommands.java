@@ -80,6 +80,20 @@ public final class BuildCommands {
                     null);
         }
 
+        /** Returns the submission of a build with the parameters of {@code build}. No key of a client has a control character. */
+        public static SubmitBuild fromBuild(Build build) {
+            Build.Specification specification = build.specification();
+            return new SubmitBuild(
+                    "\0successor-" + build.id(),
+                    specification.dataset(),
+                    specification.seed(),
+                    specification.leafSize(),
+                    specification.partitionCount(),
+                    specification.plan(),
+                    specification.submitEpochMillis(),
+                    specification.provisional());
+        }
+
         public SubmitBuild markProvisional() {
             return new SubmitBuild(key, dataset, seed, leafSize, partitionCount, plan, submitEpochMillis, true);
         }
@@ -134,6 +148,19 @@ public final class BuildCommands {
             if (build.state() == BuildState.QUEUED) {
                 editor.putBuild(
                         build.withStart(subtreeRowLimit, contentHash, rowFileFormat, featureLevel, trainingVariant));
+            }
+            return 0;
+        }
+    }
+
+    /** Queues a running build without a {@link ShardLayout} again, so that {@link StartBuild} gives it another {@link BuildKey}. */
+    @SinceLevel(FeatureLevels.LEVEL_2)
+    public record RequeueBuild(long buildId) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Build build = editor.getBase().requireBuild(buildId);
+            if (editor.getBase().awaitsShardLayout(build)) {
+                editor.putBuild(build.withoutStart());
             }
             return 0;
         }

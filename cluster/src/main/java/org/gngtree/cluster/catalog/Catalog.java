@@ -247,8 +247,14 @@ public record Catalog(
                 buildId, Objects.requireNonNullElse(requireBuild(buildId).contentHash(), 0L));
     }
 
-    /** Returns a nonzero hash of all that determines the task outputs of a build: its revision, its rows, their ids and its parameters. */
+    /**
+     * Returns a nonzero hash of all that determines the task outputs of a build: its revision, its rows, their ids and its parameters. A lost
+     * history may have run a build from before the recovery with another {@link ShardLayout}, so that build's hash identifies this history.
+     */
     public long computeContentHash(long buildId, long subtreeRowLimit) {
+        if (predatesRecovery(buildId)) {
+            return findHistoryId().chars().asLongStream().reduce(subtreeRowLimit, Hashes::combine) | 1;
+        }
         Build.Specification specification = requireBuild(buildId).specification();
         LongStream parameters = LongStream.of(
                 requireDataset(specification.dataset()).dimension(),
@@ -263,6 +269,25 @@ public record Catalog(
         return LongStream.concat(LongStream.concat(parameters, datasetRevision), input)
                         .reduce(0, Hashes::combine)
                 | 1;
+    }
+
+    /** Returns whether a lost history may have stored other shards under the file names of {@code build}. */
+    public boolean sharesKeyWithLostHistory(Build build) {
+        return predatesRecovery(build.id())
+                && awaitsShardLayout(build)
+                && !Objects.equals(build.contentHash(), computeContentHash(build.id(), build.subtreeRowLimit()));
+    }
+
+    /** Returns whether the file names of {@code build} are fixed, but not their contents. A build of a release before 0.5.0 has no layout. */
+    boolean awaitsShardLayout(Build build) {
+        return build.state() == BuildState.RUNNING
+                && build.version() == null
+                && build.featureLevel() != null
+                && !shardLayouts.containsKey(build.id());
+    }
+
+    private boolean predatesRecovery(long buildId) {
+        return buildId <= findEpoch().computeIdFloor();
     }
 
     /** Returns the oldest unfinished build of each dataset: the progressing one, other running ones, then queued ones. */

@@ -5,13 +5,15 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.gngtree.core.data.CorruptDataException;
 
 /**
  * A catalog as one file: the magic line, the catalog in the {@link CatalogFormat}, and the big-endian CRC32C of both.
  *
- * @param snapshot the encoded catalog
+ * @param snapshot the encoded catalog with which a restore starts
  */
 public record CatalogBackup(byte[] snapshot, Epoch epoch) {
     private static final byte[] MAGIC = "gngtree catalog backup\n".getBytes(StandardCharsets.US_ASCII);
@@ -35,8 +37,24 @@ public record CatalogBackup(byte[] snapshot, Epoch epoch) {
         if (snapshot.length == 0 || ByteBuffer.wrap(bytes).getInt(snapshot.length) != computeChecksum(snapshot)) {
             throw new CorruptDataException("the backup " + file + " is corrupt or truncated");
         }
+        Catalog catalog = CatalogFormat.decodeValue(snapshot, Catalog.class);
         return new CatalogBackup(
-                snapshot, CatalogFormat.decodeValue(snapshot, Catalog.class).findEpoch());
+                requeueBuilds(catalog).map(CatalogFormat::encodeSnapshot).orElse(snapshot), catalog.findEpoch());
+    }
+
+    /** Applies {@link BuildCommands.RequeueBuild} where it has an effect, since the leader cannot propose it at feature level 1. */
+    private static Optional<Catalog> requeueBuilds(Catalog catalog) {
+        List<Build> builds = catalog.builds().values().stream()
+                .filter(catalog::awaitsShardLayout)
+                .toList();
+        if (builds.isEmpty()) {
+            return Optional.empty();
+        }
+        CatalogEditor editor = new CatalogEditor(catalog, 0, true);
+        builds.forEach(build -> editor.putBuild(build.withoutStart()));
+        return Optional.of(editor.toCatalog(
+                LogEntry.extendHistoryHash(catalog.historyHash(), MAGIC),
+                catalog.findPosition().leaderId()));
     }
 
     private static int computeChecksum(byte[] snapshot) {

@@ -51,6 +51,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(ScheduleCommands.AdvanceSchedule.class),
     @JsonSubTypes.Type(BuildCommands.SubmitBuild.class),
     @JsonSubTypes.Type(BuildCommands.StartBuild.class),
+    @JsonSubTypes.Type(BuildCommands.RequeueBuild.class),
     @JsonSubTypes.Type(BuildCommands.ReportProgress.class),
     @JsonSubTypes.Type(BuildCommands.SaveCheckpoint.class),
     @JsonSubTypes.Type(BuildSources.ChooseSources.class),
