@@ -35,3 +35,18 @@ Three hung files therefore leave a thread in each pool, with no timer. A timer w
 The measured 1,000,000-row case was not repeated on real processes.
 
 **Tests.** `BlobStoreTest.hungReadsOfSeveralFilesLeaveAThreadForOtherFiles`, `BlobStoreTest.overdueReadsMakeTheDiskRefuseOnlyTheirFiles` and `FailedDiskTest.radiusScansOfOneHungChunkLeaveMemoryForOtherScans`.
+
+## One hung file takes its worker down
+
+**Narrowed.** On three workers, one hung read stopped all imports and builds, even if nothing needed that file.
+
+**Fix.** If the scrubber's is the only running read of an overdue file, the worker keeps its heartbeats, refuses further reads of that file, and reports the replica as missing and failed. Repair then moves it, if there is
+another worker. The scrubber has a thread per check and holds nothing else, and it is the usual reader of old input.
+
+**What remains.** Any other hung read still takes the worker down. It can hold a thread of a fixed pool, a memory reservation, a shared load or the lock of the file list, and cannot be cancelled, so a worker that stayed
+up would accept work that never ends. Four hung files also still make the worker refuse all reads. A replacement in place was rejected: its commit opens the name under that lock.
+
+**Cost.** On three workers the file has two replicas until the operator moves it away. A hung last replica now counts as lost, like one that fails its reads, so a build that needs it can fail instead of waiting.
+
+**Tests.** `FailedDiskTest.threeWorkersAcceptWritesWhileTheScrubOfOneFileHangs` failed before the fix, and `threeWorkersAcceptWritesWhileTheVerificationOfOneFileHangs` is expected to fail.
+`workerWithOneHungFileScansItsOtherChunks` waited for the scrubber's read to take the worker down. It now has that state from a verification, and the new state as a second case.

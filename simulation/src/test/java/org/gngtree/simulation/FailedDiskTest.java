@@ -22,6 +22,7 @@ import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Scheduler.WorkClass;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -29,6 +30,7 @@ import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of a worker fails while its process keeps sending heartbeats. Its replica must be recreated elsewhere. */
 class FailedDiskTest {
@@ -41,15 +43,15 @@ class FailedDiskTest {
     private String failedWorker = "";
     private Predicate<String> isFailingFile = _ -> true;
     private boolean hangsInsteadOfFailing;
-    private final ScriptedCluster scripted =
-            new ScriptedCluster((descriptor, settings, runtime, log) -> NodeFactory.PRODUCTION.startNode(
-                    descriptor,
-                    settings,
-                    new NodeRuntime(
-                            injectPoolExhaustion(descriptor.name(), runtime.scheduler()),
-                            runtime.transport(),
-                            injectFailures(descriptor.name(), "", Disk.class, runtime.disk())),
-                    log));
+    private final NodeFactory nodeFactory = (descriptor, settings, runtime, log) -> NodeFactory.PRODUCTION.startNode(
+            descriptor,
+            settings,
+            new NodeRuntime(
+                    injectPoolExhaustion(descriptor.name(), runtime.scheduler()),
+                    runtime.transport(),
+                    injectFailures(descriptor.name(), "", Disk.class, runtime.disk())),
+            log);
+    private ScriptedCluster scripted = new ScriptedCluster(nodeFactory);
 
     @Test
     void replacesAReplicaOnADiskThatFailsEveryOperation() {
@@ -112,6 +114,56 @@ class FailedDiskTest {
         });
     }
 
+    @Test
+    void threeWorkersAcceptWritesWhileTheScrubOfOneFileHangs() {
+        checkWritesDuringAHungRead(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail("K238: a hung read of a request may hold a lock or a pool's thread, so its worker counts as down")
+    void threeWorkersAcceptWritesWhileTheVerificationOfOneFileHangs() {
+        checkWritesDuringAHungRead(this::startVerification);
+    }
+
+    private void startVerification() {
+        SimulatedNode receiver = scripted.cluster.getNode("coordinator-0");
+        scripted.client.startTask(() -> Tasks.tryAction(
+                "Verifying",
+                () -> scripted.client.callNode(receiver, api -> api.verifyVersion(scripted.dataset.getName(), null))));
+    }
+
+    /** Runs {@code startRead} once reads of the first chunk hang on one worker. The scrubber reads it within a minute. */
+    private void checkWritesDuringAHungRead(Runnable startRead) {
+        scripted = new ScriptedCluster(nodeFactory, ScriptedCluster.createShape(3, 1));
+        scripted.runScenario(() -> {
+            importChunk();
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            awaitReplicaStatus(false);
+            isFailingFile = scripted.findFirstChunk().name()::equals;
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            startRead.run();
+            awaitReplicaStatus(true);
+
+            scripted.convergence.runWithDeadline("writes", () -> {
+                scripted.importer.uploadFiles(1000, false);
+                scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            });
+
+            failingMethods.clear();
+            scripted.convergence.awaitStorage();
+        });
+    }
+
+    private void awaitReplicaStatus(boolean expectsUnderReplication) {
+        scripted.convergence.waitUntilResolved("replica-status", () -> {
+            int count = scripted.client
+                    .callWithRetries("status", ClusterApi::getClusterStatus)
+                    .underReplicatedBlobCount();
+            return (count > 0) == expectsUnderReplication ? null : count + " files lack a replica";
+        });
+    }
+
     /** One call hangs during the repair of a corrupt replica. The probe's files, which have one byte, are not affected. */
     @ParameterizedTest
     @ValueSource(strings = {"appendBytes", "syncContents", "renameFile", "close", "deleteFile"})
@@ -129,28 +181,46 @@ class FailedDiskTest {
         });
     }
 
-    /** The scrubber's read of a chunk that no version uses hangs on the worker with the last reachable replica of the first chunk. */
-    @Test
-    void workerWithOneHungFileScansItsOtherChunks() {
+    /** A read of a chunk that version 1 lacks hangs on the worker with the last reachable replica of the first chunk. */
+    @ParameterizedTest(name = "a verification, not the scrubber, reads it: {0}")
+    @ValueSource(booleans = {false, true})
+    void workerWithOneHungFileScansItsOtherChunks(boolean isVerified) {
         scripted.runScenario(() -> {
             SimulatedNode holder = importChunk();
             scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
-            isFailingFile = importNextChunk()::equals;
+            String hungName = importNextChunk();
+            if (isVerified) {
+                scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            }
+            isFailingFile = hungName::equals;
             hangsInsteadOfFailing = true;
             failingMethods.add("readFully");
-            scripted.convergence.waitUntilResolved(
-                    "worker-is-down",
-                    () -> scripted.client.callWithRetries("nodes", ClusterApi::getClusterStatus).nodes().stream()
-                                    .anyMatch(node -> node.name().equals(failedWorker) && node.alive())
-                            ? failedWorker + " is alive"
-                            : null);
+            if (isVerified) {
+                startVerification();
+                scripted.convergence.waitUntilResolved(
+                        "worker-is-down",
+                        () -> scripted.client.callWithRetries("nodes", ClusterApi::getClusterStatus).nodes().stream()
+                                        .anyMatch(node -> node.name().equals(failedWorker) && node.alive())
+                                ? failedWorker + " is alive"
+                                : null);
+            } else {
+                scripted.convergence.waitUntilResolved(
+                        "replica-is-replaced",
+                        () -> scripted.cluster
+                                        .getCommittedCatalog()
+                                        .requireBlob(hungName)
+                                        .replicas()
+                                        .contains(failedWorker)
+                                ? hungName + " is listed on " + failedWorker
+                                : null);
+            }
             scripted.listHolders(scripted.findFirstChunk()).stream()
                     .filter(node -> !node.equals(holder))
                     .forEach(node -> node.getMachine().killProcess());
 
             assertThat(scripted.queries.sendQuery(
                             scripted.cluster.getNode("coordinator-0"),
-                            scripted.queries.createFullRadiusQuery(),
+                            scripted.queries.createFullRadiusQuery().withVersion(1L),
                             true,
                             1))
                     .isEmpty();

@@ -230,7 +230,7 @@ public final class BlobStore {
     }
 
     private <T> T runRead(String name, Scheduler.WorkClass workClass, Scheduler.Work<T> work) {
-        if (!disk.listHungFiles().isEmpty()) {
+        if (!disk.listIsolatedFiles().containsAll(disk.listHungFiles())) {
             // Overdue reads may hold all threads of a fixed pool, and that of the scrubber has one per call.
             return scheduler.runWork(Scheduler.WorkClass.SCRUB, work);
         }
@@ -273,6 +273,16 @@ public final class BlobStore {
                     }
                     return true;
                 }));
+    }
+
+    /** Like {@link #checkBlob}, on a thread of its own. If the read hangs, the file is among {@link #listIsolatedNames}. */
+    void scrubBlob(Blob blob) {
+        disk.runScrub(blob.name(), () -> checkBlob(blob, Scheduler.WorkClass.SCRUB));
+    }
+
+    /** Returns the files that this node can neither read nor replace until their scrub returns. */
+    Set<String> listIsolatedNames() {
+        return disk.listIsolatedFiles();
     }
 
     /** Reads file {@code name}, which no catalog describes, and returns its size and checksum with no replicas. */

@@ -4,6 +4,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.runtime.Tasks;
 import org.slf4j.Logger;
@@ -12,6 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes, fsyncs and reads a small file in each directory periodically, to detect a disk that fails or hangs. See journal/disk-failures.md. An operation on any
  * other file that exceeds its timeout counts as a hang too, because it cannot be cancelled and each repetition blocks another thread.
+ * The exception is a read of the scrubber; see {@link MonitoredDisk#listIsolatedFiles}.
  */
 public final class DiskProbe {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
@@ -25,6 +28,7 @@ public final class DiskProbe {
     private final BlobStore store;
     private final MonitoredDisk disk;
 
+    private Set<String> loggedNames = Set.of();
     private volatile boolean hasHungOperation;
     private volatile boolean isWritable = true;
     private volatile boolean isReadable = true;
@@ -81,6 +85,14 @@ public final class DiskProbe {
                     operation.get().timeoutSeconds());
         }
         hasHungOperation = operation.isPresent();
+        Set<String> isolatedNames = disk.listIsolatedFiles();
+        if (!loggedNames.containsAll(isolatedNames)) {
+            LOG.warn(
+                    "A read of {} has not finished in {} s; the replica counts as missing until it does",
+                    String.join(", ", new TreeSet<>(isolatedNames)),
+                    TIMEOUT.toSeconds());
+        }
+        loggedNames = isolatedNames;
     }
 
     void probeDisk() {

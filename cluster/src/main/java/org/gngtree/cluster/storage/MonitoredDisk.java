@@ -43,7 +43,10 @@ public final class MonitoredDisk implements Disk {
     private final AtomicLong clockSeconds = new AtomicLong();
     private final Map<Long, Operation> operationsById = new ConcurrentHashMap<>();
 
+    private final Set<String> scrubbedNames = ConcurrentHashMap.newKeySet();
+
     private volatile Set<String> hungNames = Set.of();
+    private volatile Set<String> isolatedNames = Set.of();
 
     public MonitoredDisk(Disk disk) {
         this.disk = disk;
@@ -60,7 +63,33 @@ public final class MonitoredDisk implements Disk {
                 .filter(operation -> operation.type.equals(READ) && operation.isOverdue(nowSeconds))
                 .map(Operation::fileName)
                 .collect(Collectors.toUnmodifiableSet());
+        isolatedNames = hungNames.size() >= MAX_HUNG_FILE_COUNT
+                ? Set.of()
+                : hungNames.stream().filter(this::isOnlyScrubbed).collect(Collectors.toUnmodifiableSet());
         return nowSeconds;
+    }
+
+    private boolean isOnlyScrubbed(String name) {
+        return scrubbedNames.contains(name)
+                && operationsById.values().stream()
+                                .filter(operation -> operation.fileName.equals(name))
+                                .count()
+                        == 1;
+    }
+
+    /** Runs the scrubber's {@code check} of file {@code name}, which must hold no lock, reservation or thread of a fixed pool. */
+    void runScrub(String name, Runnable check) {
+        scrubbedNames.add(name);
+        try {
+            check.run();
+        } finally {
+            scrubbedNames.remove(name);
+        }
+    }
+
+    /** Returns the hung files that block only a {@link #runScrub}, and so leave the node usable. */
+    Set<String> listIsolatedFiles() {
+        return isolatedNames;
     }
 
     /** Returns the names of the files that had an overdue read when the clock last advanced. */
@@ -68,10 +97,11 @@ public final class MonitoredDisk implements Disk {
         return hungNames;
     }
 
-    /** Returns the oldest running operation that exceeds its timeout when the clock is at {@code nowSeconds}. */
+    /** Returns the oldest running operation that exceeds its timeout when the clock is at {@code nowSeconds}, except on isolated files. */
     Optional<Operation> findOverdueOperation(long nowSeconds) {
         return operationsById.entrySet().stream()
-                .filter(entry -> entry.getValue().isOverdue(nowSeconds))
+                .filter(entry ->
+                        entry.getValue().isOverdue(nowSeconds) && !isolatedNames.contains(entry.getValue().fileName))
                 .min(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue);
     }

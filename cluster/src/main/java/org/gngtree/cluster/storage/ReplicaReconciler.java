@@ -42,6 +42,7 @@ public final class ReplicaReconciler {
     private final ReplicaMerger merger;
     private final FetchFailures fetchFailures;
     private long reconciledChangeCount = -1;
+    private Set<String> reconciledIsolatedNames = Set.of();
     private volatile Heartbeat report;
     private volatile Assignment assignment = new Assignment(Map.of(), List.of());
 
@@ -97,19 +98,22 @@ public final class ReplicaReconciler {
         store.deleteAbandonedFiles();
         Catalog catalog = node.getCatalog();
         long changeCount = store.getChangeCount();
+        Set<String> isolatedNames = store.listIsolatedNames();
         Set<String> missingBlobs = report.missingBlobs();
         Set<String> unlistedBlobs = report.unlistedBlobs();
         if (catalog.revision() != report.reconciledRevision()
                 || changeCount != reconciledChangeCount
+                || !isolatedNames.equals(reconciledIsolatedNames)
                 || collector.hasGarbage()) {
             // A failed disk must not prevent the report, which makes the leader repair its files.
             boolean isListed = Tasks.tryAction("Listing files", () -> collector.deleteUnreferencedFiles(catalog));
             reconciledChangeCount = isListed ? changeCount : -1;
+            reconciledIsolatedNames = isolatedNames;
             unlistedBlobs = store.listIntactNames().stream()
-                    .filter(name -> isUnlistedCopy(catalog, name))
+                    .filter(name -> isUnlistedCopy(catalog, name) && !isolatedNames.contains(name))
                     .collect(Collectors.toCollection(TreeSet::new));
             missingBlobs = listAssignedBlobs(catalog).stream()
-                    .filter(blob -> !store.hasBlob(blob))
+                    .filter(blob -> !store.hasBlob(blob) || isolatedNames.contains(blob.name()))
                     .map(Blob::name)
                     .collect(Collectors.toCollection(TreeSet::new));
             manifests.evictManifests(catalog);
@@ -117,13 +121,15 @@ public final class ReplicaReconciler {
         }
         manifests.removeExpiredPieces();
         removeEditMarkers();
+        Set<String> failedBlobs = new TreeSet<>(fetchFailures.selectFailedNames(missingBlobs));
+        isolatedNames.stream().filter(missingBlobs::contains).forEach(failedBlobs::add);
         report = new Heartbeat(
                 node.getName(),
                 measureUsableBytes(),
                 store.getVolumeId(),
                 catalog.revision(),
                 missingBlobs,
-                fetchFailures.selectFailedNames(missingBlobs),
+                failedBlobs,
                 unlistedBlobs,
                 collector.getUnreleasedFileCount(),
                 orphans.createReport(catalog));

@@ -87,7 +87,7 @@ final class Scrubber {
     private void checkFile(String name) {
         Blob blob = node.getCatalog().blobs().get(name);
         if (blob != null) {
-            store.checkBlob(blob, Scheduler.WorkClass.SCRUB);
+            store.scrubBlob(blob);
         } else if (BlobKind.ROWS.matchesName(name)) {
             checkRowFile(name);
         } else if (orphans.isMarked(name)
