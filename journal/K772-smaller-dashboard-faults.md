@@ -21,6 +21,7 @@ Found by independent model testers; those outside the dashboard were seen once, 
 | Symptom | Cause and fix | Test |
 |---|---|---|
 | An `--on-workers` export to a full disk stayed open | `ENOSPC` gave 503, which every client retries. It gives 409 `insufficient_space`, which ends the export. [K841](K841-late-export-part.md) had already removed the temporary files; finished parts remain | `LateExportWriteTest.fullDirectoryFailsAndEndsTheExport` |
+| A repetition of a failed export got 404 instead of the first refusal | Seed 10 of that test found it. The repetition saw only an ended export. The first refusal is now recorded, and replaces the errors of later attempts | The same |
 | Only the workers' user could read an export | The unit's umask was 0077, and is 0027. Data directories keep mode 0700. Copying the directory's mode instead would clear its setgid bit, which the unit may not set | `ReleaseArchiveIT.unitLetsOnlyTheGroupReadAnExport`, which reads the unit but does not run it |
 | An attribute `__filename` broke pandas | Arrow reserves four names. At feature level 2 their fields get another underscore; a restore reads by position | `test_pandas_reads_attributes_whose_names_arrow_reserves` |
 | An attempt that got 403 looked interrupted | Its outcome was only in `refusals.jsonl`. It is also in `changes.jsonl` | `MonitoringTest.logsTheOutcomeOfAnAttemptThatIsForbiddenWhileItRuns` |

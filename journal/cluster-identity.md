@@ -57,7 +57,7 @@ One yielding rule remains, because it needs no recovery: an old copy of a sole v
 id, and the two form a new group. An empty log of a recovered cluster therefore counts as damaged. A second trace of 10 steps had a log with the new id but the former voters, as after a crash
 within `--force-recovery`. The command now marks the log as damaged until its entry is written.
 
-Only the model's default bounds were explored with these rules. A run of three large bounds with recoveries was stopped unfinished.
+The model's default bounds were explored with these rules. [K625](K625-unfinished-checks.md) has the large bounds with recoveries.
 
 ## Measurements
 

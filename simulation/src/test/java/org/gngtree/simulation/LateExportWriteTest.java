@@ -73,13 +73,15 @@ class LateExportWriteTest {
             scenario.importFile("base.csv", 10, row -> "p" + row % 10);
             isShareFull = true;
 
-            Throwable failure = scenario.client.callWithRetries(
-                    "export", api -> catchThrowable(() -> api.writeExport(DATASET, location, "full")));
+            for (int attempt = 0; attempt < 2; attempt++) {
+                Throwable failure = scenario.client.callWithRetries(
+                        "export", api -> catchThrowable(() -> api.writeExport(DATASET, location, "full")));
 
-            assertThat(failure)
-                    .hasMessageContaining("No space left on device")
-                    .extracting("code")
-                    .isEqualTo(ErrorCode.INSUFFICIENT_SPACE);
+                assertThat(failure)
+                        .hasMessageContaining("No space left on device")
+                        .extracting("code")
+                        .isEqualTo(ErrorCode.INSUFFICIENT_SPACE);
+            }
 
             scenario.client.sleep(Duration.ofSeconds(10));
             assertThat(scenario.cluster

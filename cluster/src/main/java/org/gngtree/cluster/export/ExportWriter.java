@@ -14,8 +14,10 @@ import org.gngtree.api.ExportSession;
 import org.gngtree.api.ExportSummary;
 import org.gngtree.api.PartDigests;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.ExportSnapshot;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.dispatch.TaskSpec;
 import org.gngtree.cluster.ingest.SourceReader;
@@ -65,8 +67,26 @@ public final class ExportWriter {
             return summary;
         } catch (ApiException error) {
             Optional<ExportSummary> summary = error.getCode().isRetryable() ? Optional.empty() : findSummary(step);
-            return summary.orElseThrow(() -> DirectoryCalls.abortUnlessRetryable(node, id, error));
+            return summary.orElseThrow(() -> DirectoryCalls.abortUnlessRetryable(node, id, recordRefusal(step, error)));
         }
+    }
+
+    /** Returns the first refusal of any attempt of this export. A later attempt only finds that the export has ended. */
+    private ApiException recordRefusal(Step step, ApiException error) {
+        if (!Refusal.isDefinite(error)) {
+            return error;
+        }
+        ClientRequest attempts = ClientRequest.create(Long.toString(step.id), "write-export", step.dataset);
+        try {
+            node.catalogClient().submitCommand(attempts.createRefusalCommand(Refusal.fromError(error)));
+        } catch (ApiException rejection) {
+            if (!Refusal.isDefinite(rejection)) {
+                throw rejection;
+            }
+        }
+        return attempts.findRefusal(node.catalogClient().readLatest())
+                .map(first -> new ApiException(first.code(), first.message()))
+                .orElse(error);
     }
 
     /** Returns the result of a concurrent attempt of the same request, which fails this one by ending the export. */
