@@ -15,7 +15,7 @@ final class FilterCodec {
     private FilterCodec() {}
 
     static byte[] encodeFilter(RowFilter filter) {
-        ByteBuffer buffer = Buffers.wrap(new byte[countBytes(filter)]);
+        ByteBuffer buffer = ByteBuffer.allocate(countBytes(filter));
         visitPieces(filter, buffer::put);
         return buffer.array();
     }
