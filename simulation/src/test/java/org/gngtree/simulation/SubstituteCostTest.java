@@ -8,6 +8,7 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A search that reads its candidates from the chunks loads many workers, and their disks. */
 class SubstituteCostTest {
@@ -30,6 +31,23 @@ class SubstituteCostTest {
 
             assertThat(countChunkReadsAfter(cluster.getNode(holder).getMachine()::killProcess))
                     .isZero();
+        });
+    }
+
+    /** The build cannot end, because its shard tasks do not arrive. */
+    @Test
+    @ExpectedToFail("K500: during a build, a substitute keeps reading its candidates from the chunks")
+    void queryReadsNoChunkTwoMinutesAfterALossDuringABuild() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            String holder = scenario.getIndexBlob(0).replicas().getFirst();
+            Runnable endDelay = cluster.getNetwork().delayCalls(_ -> true, "build.shard", Duration.ofMinutes(3));
+            long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
+
+            int readCount = countChunkReadsAfter(cluster.getNode(holder).getMachine()::killProcess);
+
+            endDelay.run();
+            scenario.scripted.builds.awaitBuild(buildId);
+            assertThat(readCount).isZero();
         });
     }
 
