@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
@@ -34,7 +36,7 @@ public final class BlobReplicator {
     private final NodeContext node;
     private final BlobTransfer transfer;
     private final AtomicInteger sequenceNumber = new AtomicInteger();
-    private final AtomicInteger indexSequenceNumber = new AtomicInteger();
+    private final Map<Long, IndexCopysetSelector> selectorsByBuildId = new ConcurrentHashMap<>();
     private volatile @Nullable Placements cachedPlacements;
 
     public BlobReplicator(NodeContext node, BlobTransfer transfer) {
@@ -103,18 +105,24 @@ public final class BlobReplicator {
         return new Replication(blob.withReplicas(local), local, Set.of(), copysetNumber, copier).run();
     }
 
-    /**
-     * Returns the number of this worker's index copyset that shares most workers with {@code baseReplicas}, or the next one if it is not among them.
-     * It has none of {@code slowWorkers} if that is possible.
-     */
-    public int chooseIndexCopyset(List<String> baseReplicas, List<String> slowWorkers) {
-        return getPlacements(node.getCatalog())
-                .indexPlacement()
-                .findSequenceNumber(
-                        node.getName(),
+    /** Returns the number of the copyset for a shard of {@code build} with {@code rowCount} rows. See {@link IndexCopysetSelector#selectOrder}. */
+    public int chooseIndexCopyset(Build build, long rowCount, List<String> baseReplicas, List<String> slowWorkers) {
+        Catalog catalog = node.getCatalog();
+        selectorsByBuildId.keySet().removeIf(id -> id != build.id() && !catalog.isOwnerActive(id));
+        return selectorsByBuildId
+                .computeIfAbsent(
+                        build.id(),
+                        id -> new IndexCopysetSelector(
+                                id.intValue(),
+                                build.specification().rowCount()
+                                        / Math.max(
+                                                1,
+                                                catalog.listAcceptingWorkers().size())))
+                .selectOrder(
+                        getPlacements(catalog).indexPlacement().listFailoverOrders(node.getName()),
+                        rowCount,
                         baseReplicas.contains(node.getName()) ? baseReplicas : List.of(),
-                        slowWorkers,
-                        indexSequenceNumber.getAndIncrement());
+                        slowWorkers);
     }
 
     /** Adds replicas to {@code blob}, whose present replicas are intact, avoiding {@code excludedWorkers}. */

@@ -138,34 +138,17 @@ public final class Placement {
         return sequenceNumber / permutations.size() % 2 == 0 ? targets : targets.reversed();
     }
 
-    /**
-     * Returns the sequence number with which {@code builder} chooses the fewest of {@code slowWorkers}, and then most of {@code workers}, in their
-     * order if possible. Of equal ones, it is the first from {@code firstNumber} on.
-     */
-    int findSequenceNumber(String builder, List<String> workers, List<String> slowWorkers, int firstNumber) {
-        int best = firstNumber;
-        int bestScore = Integer.MIN_VALUE;
-        for (int step = 0; step < 2 * permutations.size(); step++) {
-            int sequenceNumber =
-                    (Math.floorMod(firstNumber, 2 * permutations.size()) + step) % (2 * permutations.size());
-            List<String> holders = new ArrayList<>(List.of(builder));
-            for (int index = 1; index < replicaCount; index++) {
-                chooseTarget(holders, sequenceNumber, _ -> true).ifPresent(holders::add);
-            }
-            List<String> targets = orderTargets(holders.subList(1, holders.size()), sequenceNumber);
-            int score = 2 * (int) targets.stream().filter(workers::contains).count()
-                    + (workers.size() > 1 && targets.indexOf(workers.get(1)) == 0 ? 1 : 0)
-                    - 2
-                            * replicaCount
-                            * (int) targets.stream()
-                                    .filter(slowWorkers::contains)
-                                    .count();
-            if (score > bestScore) {
-                best = sequenceNumber;
-                bestScore = score;
-            }
-        }
-        return best;
+    /** Returns, by sequence number, the other replicas that {@code builder} chooses, in the order of failover. Higher numbers repeat them. */
+    List<List<String>> listFailoverOrders(String builder) {
+        return IntStream.range(0, 2 * permutations.size())
+                .mapToObj(sequenceNumber -> {
+                    List<String> holders = new ArrayList<>(List.of(builder));
+                    for (int index = 1; index < replicaCount; index++) {
+                        chooseTarget(holders, sequenceNumber, _ -> true).ifPresent(holders::add);
+                    }
+                    return orderTargets(holders.subList(1, holders.size()), sequenceNumber);
+                })
+                .toList();
     }
 
     /** Returns the zones of the members among {@code workers}. */

@@ -231,6 +231,8 @@ final class ShardStorer implements AutoCloseable {
                 ? null
                 : request.parent().index();
         int copysetNumber = services.replicator.chooseIndexCopyset(
+                node.getCatalog().requireBuild(request.job().key().id()),
+                rowCount,
                 base == null ? List.of() : base.replicas(),
                 Objects.requireNonNullElse(request.hints().slowWorkers(), List.of()));
         return recordStep(
