@@ -298,7 +298,9 @@ class SmallHeapTest extends SmallHeapFixture {
         List<byte[]> scratchFiles = new ArrayList<>();
         List<Integer> lastPassFileSizes = new ArrayList<>();
         AtomicBoolean hasStartedShards = new AtomicBoolean();
-        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        // A subtree has up to 2,048 rows of 28 bytes.
+        long slotBytes = 2048 * 28;
+        ScriptedCluster scripted = createCluster(createSettings(1, HEAP_BYTES, 64 << 10, slotBytes));
         scripted.cluster.addListener(new ClusterListener() {
             @Override
             public void observeDiskOperation(
@@ -329,7 +331,7 @@ class SmallHeapTest extends SmallHeapFixture {
             scripted.convergence.awaitStorage();
         });
 
-        long maxRunRowCount = HEAP_BYTES / 32 / (3 * 2 * Float.BYTES);
+        long maxRunRowCount = slotBytes / (3 * 2 * Float.BYTES);
         IntSummaryStatistics sizes =
                 lastPassFileSizes.stream().mapToInt(Integer::intValue).summaryStatistics();
         assertThat(rowCount / sizes.getCount()).isBetween(maxRunRowCount / 2, maxRunRowCount);
@@ -339,7 +341,7 @@ class SmallHeapTest extends SmallHeapFixture {
                 ByteBuffer.wrap(Collections.max(scratchFiles, Comparator.comparingInt(file -> file.length)));
         assertThat((long) largest.remaining()).isLessThanOrEqualTo(maxRunRowCount * (2 * Float.BYTES + 5));
         LongStream.range(0, maxRunRowCount * partitionCount / rowCount).forEach(_ -> NodeStatistics.readFrom(largest));
-        assertThat((long) largest.remaining()).isBetween(HEAP_BYTES / 32 / 4, HEAP_BYTES / 32 / 2);
+        assertThat((long) largest.remaining()).isBetween(slotBytes / 4, slotBytes / 2);
     }
 
     /** No sort runs once the shards are pulled, so only an index writer can wait for the pool. */

@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the tree below one node from all of its rows, on the calling thread. The rows are partitioned in place, so
- * the additional memory is about 12 bytes per row.
+ * the additional memory is about {@link #WORKING_BYTES_PER_ROW}.
  */
 public final class SubtreeBuilder {
+    public static final int WORKING_BYTES_PER_ROW = 12;
+
     private final TreeParameters parameters;
     private final RowBlock rows;
     private final int[] rowOrder;

@@ -7,6 +7,7 @@ import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.tree.SubtreeBuilder;
 
 /** The size estimates and limits of a build. None of them affects the tree. */
 public final class BuildSizing {
@@ -49,9 +50,10 @@ public final class BuildSizing {
         return node.getCatalog().members().values().stream().filter(Member::acceptsData);
     }
 
-    /** Returns the size of rows and their tree nodes in memory. */
+    /** Returns the memory of rows, of their tree nodes, and of the construction, which rivals the rows at few dimensions. */
     public static long estimateSubtreeBytes(TreeParameters parameters, long rowCount, int dimension) {
-        return estimateRowBytes(rowCount, dimension) + rowCount * parameters.estimateTreeBytesPerRow(dimension);
+        return estimateRowBytes(rowCount, dimension)
+                + rowCount * (parameters.estimateTreeBytesPerRow(dimension) + SubtreeBuilder.WORKING_BYTES_PER_ROW);
     }
 
     /** Returns the size of rows and their ids in memory. */
