@@ -10,7 +10,7 @@
 
 **Cost.** Where the heap limits them, shards are 4% smaller at 64 dimensions, and 43% at 2. The tree is the same.
 
-**Measured once.** The tester's case committed all three builds. The heap still filled up, and each rebuild had a [full collection](K752-full-collections.md) of about 0.3 s, which left 615 to 646 MB.
+**Measured once.** The tester's case committed all three builds. The heap still filled up, and the run had 4 [full collections](K752-full-collections.md) of about 0.3 s, which left 615 to 771 MB.
 
 **Tests.** `BuildSizingTest` bounds a task's arrays by its slot, and failed at up to 64 dimensions. `SmallHeapTest.sortRunsAreSizedWithTheIdsOfTheirRows` has a larger slot, with the same bounds per row, since its
 subtrees would otherwise be smaller and their statistics larger.
