@@ -1,5 +1,6 @@
 """Endpoints that cannot serve a request, and the timeout of a wait."""
 
+import itertools
 import socket
 import threading
 from collections import Counter
@@ -97,8 +98,8 @@ def test_queries_go_to_the_healthy_endpoints_in_turn(cluster, dataset, monkeypat
     assert 13 <= counts[endpoints[1]] <= 15
 
 
-@pytest.mark.parametrize(("answers_others", "expected_seconds"), [(False, 60), (True, 300)])
-def test_answered_batches_extend_the_retries_of_a_refused_one(monkeypatch, answers_others, expected_seconds):
+@pytest.mark.parametrize(("answer_count", "expected_seconds"), [(0, 60), (1, 300), (1000, 300)])
+def test_answered_batches_extend_the_retries_of_a_refused_one(monkeypatch, answer_count, expected_seconds):
     clock = Mock(monotonic=Mock(return_value=0.0))
     monkeypatch.setattr(_failover, "time", clock)
     refused, answered = (Request("POST", f"/datasets/{name}/query-batch") for name in ("refused", "answered"))
@@ -108,9 +109,11 @@ def test_answered_batches_extend_the_retries_of_a_refused_one(monkeypatch, answe
             raise gngtree.UnavailableError("overloaded", "refused")
         return {}
 
+    sleep_counter = itertools.count()
+
     def advance_time(seconds):
         clock.monotonic.return_value += seconds
-        if answers_others:
+        if next(sleep_counter) < answer_count:
             caller.execute_request(answered)
 
     clock.sleep = advance_time

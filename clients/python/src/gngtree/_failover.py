@@ -24,7 +24,7 @@ _MAX_REPORTED_ENDPOINT_COUNT = 5
 
 # A request tries this many endpoints even after its deadline, so that two faulty ones cannot hide a healthy cluster.
 _MIN_ENDPOINT_COUNT = 3
-# The answers to other batches extend the retries of a refused batch to at most this many retry timeouts.
+# The answer to another batch extends the retries of a refused batch to this many retry timeouts.
 _MAX_BATCH_TIMEOUT_COUNT = 5
 
 
@@ -55,6 +55,7 @@ class FailoverCaller:
             first_index = self._rotation.select_endpoint(first_index)
         reported_error: UnavailableError | None = None
         failure_messages: dict[int, str] = {}
+        start_time = time.monotonic()
         first_failure_time = 0.0
         round_index = 0
         backoff_count = 0
@@ -82,7 +83,8 @@ class FailoverCaller:
                         raise ApiError("unauthenticated", error.detail) from error.__cause__
                     if reported_error is None:
                         first_failure_time = time.monotonic()
-                    deadline = self._compute_deadline(first_failure_time, is_overloaded and request.is_query_batch)
+                    is_refused_batch = is_overloaded and request.is_query_batch
+                    deadline = first_failure_time + self._compute_retry_seconds(start_time, is_refused_batch)
                     if len(failure_messages) >= min(endpoint_count, _MIN_ENDPOINT_COUNT):
                         deadline = min(deadline, request.deadline)
                     # A node's own explanation takes precedence over another node's missing reply.
@@ -115,10 +117,10 @@ class FailoverCaller:
                     return reply
             round_index += 1
 
-    def _compute_deadline(self, first_failure_time: float, is_refused_batch: bool) -> float:
-        """A refused batch's timeout restarts when another is answered, so a print that advances keeps its answers."""
-        extension = max(0, self._batch_answer_time - first_failure_time) if is_refused_batch else 0
-        return first_failure_time + min(self._retry_timeout + extension, _MAX_BATCH_TIMEOUT_COUNT * self._retry_timeout)
+    def _compute_retry_seconds(self, start_time: float, is_refused_batch: bool) -> float:
+        """A refused batch is retried for longer once another has been answered, so that a print keeps its answers."""
+        is_extended = is_refused_batch and self._batch_answer_time > start_time
+        return self._retry_timeout * (_MAX_BATCH_TIMEOUT_COUNT if is_extended else 1)
 
 
 def _summarize_failures(messages: list[str], endpoint_count: int) -> str:

@@ -35,7 +35,7 @@ final class FailoverCaller {
 
     private static final int MAX_REPORTED_ENDPOINT_COUNT = 5;
 
-    /** The answers to other batches extend the retries of a refused batch to at most this many retry timeouts. */
+    /** The answer to another batch extends the retries of a refused batch to this many retry timeouts. */
     private static final int MAX_BATCH_TIMEOUT_COUNT = 5;
 
     private final ClientOptions options;
@@ -109,6 +109,7 @@ final class FailoverCaller {
     private HttpResponse<byte[]> retryCall(ApiCall call, int firstIndex) throws InterruptedException {
         int endpointCount = options.endpoints().size();
         int endpointIndex = firstIndex;
+        long startNanoTime = System.nanoTime();
         long firstFailureNanoTime = 0;
         ApiException reportedFailure = null;
         Map<Integer, String> failureMessages = new LinkedHashMap<>();
@@ -159,7 +160,8 @@ final class FailoverCaller {
             int nextIndex = (endpointIndex + 1) % endpointCount;
             currentEndpointIndex.compareAndSet(endpointIndex, nextIndex);
             endpointIndex = nextIndex;
-            long deadlineNanos = computeDeadline(firstFailureNanoTime, overloaded && call.isQueryBatch());
+            long deadlineNanos =
+                    firstFailureNanoTime + computeRetryNanos(startNanoTime, overloaded && call.isQueryBatch());
             boolean roundComplete = attemptCount % endpointCount == 0;
             if (System.nanoTime() - deadlineNanos >= 0 || (roundComplete && !clusterReached.get())) {
                 boolean nodeReplied = reportedFailure.getCause() == null;
@@ -183,13 +185,12 @@ final class FailoverCaller {
         }
     }
 
-    /** The timeout of a refused batch restarts whenever another is answered, so that a print that advances does not lose its answers. */
-    private long computeDeadline(long firstFailureNanoTime, boolean isRefusedBatch) {
+    /** A refused batch is retried for longer once another has been answered, so that a print keeps its answers. See journal/K614-failed-prints.md. */
+    private long computeRetryNanos(long startNanoTime, boolean isRefusedBatch) {
         long timeoutNanos = options.retryTimeout().toNanos();
-        long extensionNanos = isRefusedBatch ? Math.max(0, batchAnswerNanoTime - firstFailureNanoTime) : 0;
-        return firstFailureNanoTime
-                + timeoutNanos
-                + Math.min(extensionNanos, (long) ((MAX_BATCH_TIMEOUT_COUNT - 1.0) * timeoutNanos));
+        return isRefusedBatch && batchAnswerNanoTime - startNanoTime > 0
+                ? (long) ((double) MAX_BATCH_TIMEOUT_COUNT * timeoutNanos)
+                : timeoutNanos;
     }
 
     /** {@code messages} has the last failure of each endpoint that was tried. */

@@ -142,14 +142,17 @@ class GngTreeClientTest {
     }
 
     /** The first seven pauses take at least 3.1 s, which exceeds the retry timeout. */
-    @Test
-    void answeredBatchesExtendTheRetriesOfARefusedOne() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void answeredBatchesExtendTheRetriesOfARefusedOne(int answerCount) throws IOException {
         QueryBatchRequest batch = QueryBatchRequest.create(List.of(QueryRequest.createKnn(new float[1], 1)));
         AtomicInteger attemptCount = new AtomicInteger();
         CompletableFuture<GngTreeClient> client = new CompletableFuture<>();
         cluster.addNode(request -> {
             if (request.line().contains("/refused/") && attemptCount.incrementAndGet() <= 8) {
-                client.join().runQueryBatch("answered", batch);
+                if (attemptCount.get() <= answerCount) {
+                    client.join().runQueryBatch("answered", batch);
+                }
                 return Reply.createError(ErrorCode.OVERLOADED, "too many queries");
             }
             return new Reply(200, "{\"answers\": [{\"version\": 1}]}");
