@@ -8,7 +8,6 @@
 **Cause.** `ChunkRecovery` looked only at chunks with an orphaned successor. A chunk that is erased whole has none. [K805](K805-version-with-erased-file.md) had added a special case for removed files, and only with the option.
 
 **Fix.** The decision asks the replicas which chunks they lack. Each that is lost and has a gap is named, and dropped on request, with or without a successor. The special case is deleted.
-A column file now counts as lost only if no running worker has it, since the lost history may have moved it.
 
 **Cost.** One request per worker and decision. At feature level 1, which lacks that request, the decision reads the dataset's input once.
 

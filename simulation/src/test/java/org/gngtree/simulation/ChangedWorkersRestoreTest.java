@@ -16,6 +16,7 @@ import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Filter;
 import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.node.ClusterNode;
@@ -64,6 +65,41 @@ class ChangedWorkersRestoreTest {
             scenario.scripted.convergence.awaitStorage();
             scenario.buildVersion();
             scenario.checkPersons("p1", "p3", "corrected");
+        });
+    }
+
+    /** The removal of the replaced workers leaves the chunk without a listed replica, although the late workers have it. */
+    @Test
+    void movedChunkWhoseRowsAreAllDeletedKeepsItsVersion() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 1, _ -> "other");
+            scenario.importFile("deleted.csv", 1, _ -> "deleted");
+            scenario.buildVersion();
+            Runnable restoreLog = cluster.backUpLog();
+            addWorkers(4);
+            scenario.deletePersons("deleted");
+            drainWorkers(OLD_WORKERS);
+            OLD_WORKERS.forEach(name -> cluster.retireNode(cluster.getNode(name)));
+            List<String> lateWorkers = listHolders(
+                            scenario.listChunks().getLast().blobName())
+                    .stream()
+                    .map(SimulatedNode::getName)
+                    .toList();
+            scenario.forceRecovery(restoreLog, lateWorkers);
+            OLD_WORKERS.forEach(name -> removeWorker(name, true));
+            // Repair lists their copies about a second after their arrival. This extends that period beyond the
+            // leader's longest retry delay.
+            cluster.rewriteProposals(command -> command instanceof MemberCommands.ChangeReplicas
+                    ? new MemberCommands.ChangeReplicas(List.of())
+                    : command);
+            lateWorkers.forEach(this::startLateWorker);
+            client.sleep(Duration.ofMinutes(3));
+            cluster.rewriteProposals(command -> command);
+
+            scenario.recoverDeletions(false);
+
+            assertThat(scenario.getStatus().versions()).hasSize(1);
+            assertThat(listPersonIds("deleted")).hasSize(DeletionScenario.CHUNK_ROW_COUNT);
         });
     }
 

@@ -252,6 +252,15 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
         });
     }
 
+    /** Returns those of {@code tasks} whose chunk is still lost. Its listed replicas do not show a copy that the lost history has moved. */
+    List<ChunkReplacer.Task> confirmLosses(List<ChunkReplacer.Task> tasks) {
+        List<Chunk> lostChunks = selectLostChunks(
+                tasks.stream().map(task -> task.erasable().chunk()).toList());
+        return tasks.stream()
+                .filter(task -> lostChunks.contains(task.erasable().chunk()))
+                .toList();
+    }
+
     private static String describeGaps(String dataset, Chunk chunk, List<Gap> gaps) {
         return "input file " + chunk.blobName() + " of dataset '" + dataset
                 + "' is lost, and its orphaned successors lack the ids "
@@ -273,13 +282,15 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 node.catalogClient().callLeader(InputCheck.METHOD, new InputCheck(node.getName(), names));
         Catalog catalog = node.catalogClient().awaitRevision(reply.revision());
         return chunks.stream()
-                .filter(chunk -> reply.missingRows().containsKey(chunk.blobName()) || isColumnFileLost(catalog, chunk))
+                .filter(chunk ->
+                        (reply.missingRows().containsKey(chunk.blobName()) && isFileLost(catalog, chunk.blobName()))
+                                || (chunk.labelBlobName() != null && isFileLost(catalog, chunk.labelBlobName())))
                 .toList();
     }
 
     /** The lost history may have moved the file to any worker. */
-    private boolean isColumnFileLost(Catalog catalog, Chunk chunk) {
-        Blob file = chunk.labelBlobName() == null ? null : catalog.blobs().get(chunk.labelBlobName());
+    private boolean isFileLost(Catalog catalog, String name) {
+        Blob file = catalog.blobs().get(name);
         return file != null
                 && file.replicas().stream().noneMatch(node.catalogClient()::hasHeartbeatTimedOut)
                 && !canReadFile(

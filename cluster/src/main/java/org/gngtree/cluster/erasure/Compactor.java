@@ -148,7 +148,8 @@ final class Compactor {
         return !lostChunks.isEmpty()
                 && replacer.replaceChunks(
                         dataset,
-                        recovery.planTasks(catalog, dataset, lostChunks).toList(),
+                        recovery.confirmLosses(
+                                recovery.planTasks(catalog, dataset, lostChunks).toList()),
                         true);
     }
 
