@@ -94,15 +94,13 @@ class UncommittedEditTest {
                 worker.getMachine().getDisk().replaceFiles(files);
             }
             scenario.forceRecovery(restoreLog, List.of());
+            scenario.scripted.convergence.awaitNodes();
+            scenario.scripted.convergence.waitUntilResolved("heartbeats", () -> areAllNodesAlive() ? null : "pending");
             client.runWithRetries("drain", api -> api.setDraining(witness.getName(), true, "drain"));
             scenario.scripted.convergence.awaitDrain(witness.getName());
             cluster.retireNode(witness);
             scenario.scripted.convergence.waitUntilResolved(
-                    "failure detection",
-                    () -> client.callWithRetries("nodes", ClusterApi::getClusterStatus).nodes().stream()
-                                    .allMatch(ClusterStatus.Node::alive)
-                            ? "pending"
-                            : null);
+                    "failure detection", () -> areAllNodesAlive() ? "pending" : null);
             client.runWithRetries("remove", api -> api.removeNode(witness.getName(), false, "remove"));
 
             assertThat(scenario.recoverDeletions(true).deletedRowCount()).isEqualTo(deletedCount);
@@ -199,5 +197,10 @@ class UncommittedEditTest {
         assertThat(cluster.getCommittedCatalog().requireImport(importId).state())
                 .isEqualTo(Import.State.OPEN);
         return cluster.listNodes(holdsAttempt);
+    }
+
+    private boolean areAllNodesAlive() {
+        return client.callWithRetries("nodes", ClusterApi::getClusterStatus).nodes().stream()
+                .allMatch(ClusterStatus.Node::alive);
     }
 }

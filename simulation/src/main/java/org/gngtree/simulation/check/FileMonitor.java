@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -32,6 +33,9 @@ public final class FileMonitor implements ClusterListener {
 
     private final Map<String, Set<String>> writersByName = new HashMap<>();
 
+    /** The last catalog of each cluster id. */
+    private final Map<UUID, Catalog> catalogsByCluster = new HashMap<>();
+
     public FileMonitor(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
@@ -57,6 +61,7 @@ public final class FileMonitor implements ClusterListener {
 
     @Override
     public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+        catalogsByCluster.put(cluster.getLogGroup().getClusterId(), cluster.getCommittedCatalog());
         if (committed && command instanceof MemberCommands.ChangeReplicas(var changes)) {
             changes.stream()
                     .filter(change -> BlobKind.CHUNK.matchesName(change.blobName()))
@@ -134,13 +139,27 @@ public final class FileMonitor implements ClusterListener {
 
     private void checkDeletion(SimulatedNode node, String fileName, SimulatedFile file) {
         Blob blob = cluster.getCommittedCatalog().blobs().get(fileName);
-        if (blob != null && blob.replicas().contains(node.getName()) && isOriginal(fileName, file)) {
+        if (blob != null
+                && blob.replicas().contains(node.getName())
+                && isOriginal(fileName, file)
+                && !isFormerGarbage(node, fileName)) {
             cluster.getTrace()
                     .require(
                             cluster.getNodes().stream().anyMatch(other -> holdsOriginal(other, fileName)),
                             "file-deleted",
                             () -> node.getName() + " deleted the last intact replica of " + blob);
         }
+    }
+
+    /** Until a running worker adopts a restored catalog, it deletes the files that its own history no longer lists. */
+    private boolean isFormerGarbage(SimulatedNode node, String fileName) {
+        UUID clusterId = HistoryMarker.findClusterId(
+                        node.getMachine().getDisk().getFiles().keySet())
+                .orElse(new UUID(0, 0));
+        Catalog catalog = catalogsByCluster.get(clusterId);
+        return !clusterId.equals(cluster.getLogGroup().getClusterId())
+                && catalog != null
+                && !catalog.blobs().containsKey(fileName);
     }
 
     private boolean holdsOriginal(SimulatedNode node, String fileName) {
