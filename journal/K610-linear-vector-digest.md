@@ -25,3 +25,25 @@ their offsets and a salt that is drawn only then. No construction can anticipate
 An import token is therefore still trusted not to forge another file's identity.
 
 **Test.** `FileComparisonIT.constructedFileWithAHeldDigestIsNotSkipped` imports both constructed files.
+
+## The command's own skip: a failed attempt
+
+The attempt made the command distrust fingerprints: it parsed each file with held bytes, and compared the chunk checksums. Both builds ran against one cluster of real processes.
+
+| Case | Unchanged command | Attempt |
+|---|---|---|
+| Another file was imported with this one's fingerprint | Skipped | Refused |
+| One row with this file's checksum was sent from memory | Skipped | **Skipped** |
+| Repeating the import of ten held CSV files, 110 MB, three alternating runs at a load average of about 55 | 2.6, 2.2, 3.2 s | 7.0, 9.3, 9.6 s |
+
+The second case is as cheap as the first. The row hash is two sums of invertible 32-bit values, so adding 2^31 to two of them gives another row with the same hash. The attempt thus stops nobody, and
+makes every nightly import parse all earlier nights, with `--on-workers` too. It was not kept.
+
+| Further option | Obstacle |
+|---|---|
+| Compare the vector digest | Rows from memory and files of 0.4.0 have none, and it is linear |
+| Have the workers verify a fingerprint | They never see the bytes of an uploaded file |
+| Compare salted sums with the workers, as the commit does | Sound for intact files, but each repetition then parses the whole directory and reads the whole dataset. A file with erased rows must be skipped, and cannot be compared |
+| Record which token stated a fingerprint, and compare only the files of other tokens in that way | Not built. It needs a catalog field and a route, and leaves erased files and existing datasets open |
+
+The role `import` may also delete rows, by `--replace` and `--replace-by`, so a forged identity adds concealment but no access. `FileComparisonIT.commandSkipsNoFileForAStatedFingerprint` is expected to fail.
