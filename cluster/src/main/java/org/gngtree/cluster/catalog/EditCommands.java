@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ public final class EditCommands {
 
     /** Returns the command that opens an import without chunks. It keeps the files of an edit or a compaction until their commit. */
     public static Command createOwner(Dataset dataset, long randomKey) {
+        return createOwner(dataset, dataset.getSchema(), randomKey);
+    }
+
+    /** Like {@link #createOwner(Dataset, long)}, for an import whose commit merges {@code schema} into that of the dataset. */
+    public static Command createOwner(Dataset dataset, DatasetSchema schema, long randomKey) {
         return new ImportCommands.BeginImport(
                 "edit/" + Long.toHexString(randomKey),
                 "an edit",
@@ -25,7 +31,7 @@ public final class EditCommands {
                 dataset.dimension(),
                 Integer.MAX_VALUE,
                 Import.SourceFiles.NONE,
-                new Import.Options(0, false, dataset.getSchema(), null));
+                new Import.Options(0, false, schema, null));
     }
 
     private static <T> List<T> append(List<T> elements, T last) {

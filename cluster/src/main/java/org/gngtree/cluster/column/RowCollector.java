@@ -1,25 +1,37 @@
 package org.gngtree.cluster.column;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.gngtree.core.attributes.AttributeColumn;
+import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnBuilder;
+import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.data.RowBlock;
 
 /** Concatenates rows and their columns. A row has null in the columns that its source lacks. Not thread-safe. */
 public final class RowCollector {
     private final RowBlock rows;
     private final SortedMap<String, ColumnBuilder> builders = new TreeMap<>();
+    private final Map<String, AttributeType> typesByKey = new TreeMap<>();
 
     public RowCollector(int dimension, int capacity) {
         rows = new RowBlock(dimension, capacity);
     }
 
+    /** Makes {@link #addRows} ignore a column that has the key of one of {@code columns}, but another type. */
+    public void omitOtherTypes(List<ColumnSelector> columns) {
+        columns.forEach(column -> typesByKey.put(column.key(), column.type()));
+    }
+
     /** Appends the rows of {@code source} at the indexes {@code selected}, whose values are at {@code valueIndexes} of {@code columns}. */
     public void addRows(RowBlock source, int[] selected, Map<String, AttributeColumn> columns, int[] valueIndexes) {
         columns.forEach((name, column) -> {
+            if (typesByKey.getOrDefault(name, column.type()) != column.type()) {
+                return;
+            }
             ColumnBuilder builder = builders.computeIfAbsent(name, _ -> new ColumnBuilder(column.type()));
             addNulls(builder);
             Arrays.stream(valueIndexes).forEach(row -> builder.addRow(column, row));

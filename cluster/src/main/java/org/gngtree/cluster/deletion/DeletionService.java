@@ -70,6 +70,9 @@ public final class DeletionService {
         EditRecovery recovery = new EditRecovery(node, committer, dataset, request, ownerIds);
         SequencedMap<String, List<EditSection>> files = orphaned.loadFiles(names);
         List<EditSection> lostSections = recovery.restoreListedEdits(files);
+        if (applies) {
+            recovery.restoreAttributes(lostSections, acceptsMissingRows);
+        }
         ChunkRecovery chunks = new ChunkRecovery(node, orphans, committer.edits);
         IdSet deletedIds = EditFile.uniteDeletedIds(lostSections);
         ChunkRecovery.StaleRows staleRows = chunks.findStaleRows(

@@ -28,6 +28,7 @@ import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.EditCommands;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.DatasetColumns;
+import org.gngtree.cluster.column.LostAttributes;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditSection;
@@ -142,6 +143,30 @@ record EditRecovery(
         }
         if (!liveIds.isEmpty()) {
             committer.commitEdit(dataset, qualifyKey("stale-rows", key), request, planner);
+        }
+    }
+
+    /** Adds the attributes that the corrections among {@code sections} set on listed rows. Throws if one does not fit, unless {@code acceptsLoss}. */
+    void restoreAttributes(List<EditSection> sections, boolean acceptsLoss) {
+        List<Chunk> chunks = SnapshotChunks.selectRetained(node.getCatalog().requireDataset(dataset))
+                .listChunks();
+        List<ColumnSelector> refused = LostAttributes.restoreColumns(
+                node,
+                dataset,
+                EditSection.listPendingCorrections(sections).stream()
+                        .filter(correction ->
+                                !correction.pendingIds().selectChunks(chunks).isEmpty())
+                        .flatMap(correction -> correction.values().entrySet().stream())
+                        .map(value -> new ColumnSelector(
+                                value.getKey(), value.getValue().type()))
+                        .toList());
+        if (!refused.isEmpty() && !acceptsLoss) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "a lost correction sets the attribute '"
+                            + refused.getFirst().key() + "', but dataset '" + dataset
+                            + "' has since got another type for it, or the maximum number of attributes; to drop those values and keep"
+                            + " their rows, repeat the request with --accept-missing-rows (accept_missing_rows=true)");
         }
     }
 
@@ -269,7 +294,7 @@ record EditRecovery(
         return sections;
     }
 
-    /** The restored schema lacks the columns that the lost imports have added. */
+    /** Omits the columns that {@link #restoreAttributes} has not added. */
     private static EditSection.Correction selectListedValues(Dataset current, EditSection.Correction correction) {
         List<ColumnSelector> columns =
                 DatasetColumns.listColumns(current.getSchema().attributeColumns());

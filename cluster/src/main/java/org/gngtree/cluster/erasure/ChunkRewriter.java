@@ -20,9 +20,12 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ChunkCorrection;
 import org.gngtree.cluster.catalog.ChunkDeletion;
+import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.PartialChunks;
 import org.gngtree.cluster.column.CorrectedColumns;
+import org.gngtree.cluster.column.DatasetColumns;
+import org.gngtree.cluster.column.LostAttributes;
 import org.gngtree.cluster.column.RowCollector;
 import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.edit.EditCache;
@@ -40,6 +43,7 @@ import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.ColumnFile;
+import org.gngtree.core.attributes.ColumnSelector;
 import org.gngtree.core.attributes.ColumnSet;
 import org.gngtree.core.data.ChunkIds;
 import org.gngtree.core.data.RowBlock;
@@ -113,10 +117,10 @@ public final class ChunkRewriter {
     }
 
     private Result rewriteChunk(Request request) {
-        int dimension = node.catalogClient()
+        Import owner = node.catalogClient()
                 .requireCatalog(catalog -> catalog.requireOpenImport(request.ownerId))
-                .requireImport(request.ownerId)
-                .dimension();
+                .requireImport(request.ownerId);
+        int dimension = owner.dimension();
         Chunk chunk = request.erasable.chunk();
         List<IdSet> deletedIds = chunk.deletions().stream()
                 .map(deletion -> edits.loadIds(List.of(deletion.editFileName())))
@@ -138,6 +142,8 @@ public final class ChunkRewriter {
         Result result;
         try (var _ = node.memory().reserveBytes(MemoryPool.IMPORTS, byteCount)) {
             RowCollector collector = new RowCollector(dimension, maxRowCount);
+            collector.omitOtherTypes(
+                    DatasetColumns.listColumns(owner.getSchema().attributeColumns()));
             request.sources.forEach(source -> readKeptRows(request, source, erasedIds, collector));
             RowBlock rows = collector.getRows();
             if (rows.getRowCount() == 0) {
@@ -146,6 +152,7 @@ public final class ChunkRewriter {
             ChunkIds ids = ChunkIds.fromIds(Arrays.copyOf(rows.getIds(), rows.getRowCount()));
             Map<String, AttributeColumn> values =
                     node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, collector::buildColumns);
+            reconcileWithSchema(owner, values);
             localFiles.add(writeRows(request, rows, ids, !values.isEmpty()));
             if (!values.isEmpty()) {
                 localFiles.add(writeColumns(request, rows, ColumnSet.fromColumns(values), ids));
@@ -174,6 +181,20 @@ public final class ChunkRewriter {
                         .map(file -> replicator.replicateLocalBlob(file, request.index))
                         .toList(),
                 result.rowCounts);
+    }
+
+    /** An orphaned source can have columns that the restored schema lacks. Adds those with a value to it, and removes the others from {@code values}. */
+    private void reconcileWithSchema(Import owner, Map<String, AttributeColumn> values) {
+        List<ColumnSelector> listed =
+                DatasetColumns.listColumns(owner.getSchema().attributeColumns());
+        values.entrySet().removeIf(entry -> {
+            AttributeColumn column = entry.getValue();
+            ColumnSelector selector = new ColumnSelector(entry.getKey(), column.type());
+            return !listed.contains(selector)
+                    && (IntStream.range(0, column.countRows()).allMatch(column::isNull)
+                            || !LostAttributes.restoreColumns(node, owner.dataset(), List.of(selector))
+                                    .isEmpty());
+        });
     }
 
     /** Returns the corrections to fold that the column file of {@code source} lacks. */
