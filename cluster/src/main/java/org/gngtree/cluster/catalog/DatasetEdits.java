@@ -80,6 +80,14 @@ public record DatasetEdits(
                 .filter(edit -> edit.resolveFirstRevision() <= revision);
     }
 
+    /** Returns whether the edit of {@code revision} is known to be listed. A merged edit of several epochs also spans their lost revisions. */
+    boolean listsRevision(long revision) {
+        return findEdit(revision)
+                .filter(edit ->
+                        DatasetRevisions.computeEpoch(edit.revision()) == DatasetRevisions.computeEpoch(revision))
+                .isPresent();
+    }
+
     /** Returns whether an edit after {@code revision} may have changed what a filter matches. */
     boolean hasCorrectionAfter(long revision) {
         return listEdits(revision, Long.MAX_VALUE).stream().anyMatch(edit -> edit.corrected() != null);

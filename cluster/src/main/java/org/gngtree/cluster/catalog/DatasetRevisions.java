@@ -1,5 +1,7 @@
 package org.gngtree.cluster.catalog;
 
+import org.gngtree.cluster.runtime.ReplicatedLog;
+
 /** Maintains {@link Catalog#datasetRevisions}. See journal/dataset-revisions.md. */
 final class DatasetRevisions {
     private DatasetRevisions() {}
@@ -14,6 +16,11 @@ final class DatasetRevisions {
     static long computeNextRevision(Catalog catalog, String name, long numberFloor) {
         // Twice the floor exceeds each lost revision, also one that countFileChanges has derived.
         return Math.max(findRevision(catalog, name), 2 * numberFloor) + 1;
+    }
+
+    /** Returns the epoch in which {@link #computeNextRevision} has created {@code revision}. */
+    static long computeEpoch(long revision) {
+        return revision / (2 * ReplicatedLog.TERMS_PER_EPOCH);
     }
 
     /** Returns whether {@code changed} has gained or lost a file since {@code base}, or has skipped file ids in a recovery. */

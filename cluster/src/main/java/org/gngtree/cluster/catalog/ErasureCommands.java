@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,14 +85,13 @@ public final class ErasureCommands {
             }
             editor.putImport(owner.closeAsCommitted(0, List.of()));
             DatasetInput input = replaceInput(current.input(), applicable, EditedFile.keepsPathDigests(catalog));
-            Map<Chunk, Long> recoveredRevisions = applicable.values().stream()
-                    .filter(replacement -> recoversChunks && replacement.findNewFoldedRevision() > 0)
-                    .collect(Collectors.toMap(Replacement::replaced, Replacement::findNewFoldedRevision));
-            List<Build> incompleteBuilds = Stream.concat(
-                            readers.listIncompleteBuilds(input).stream(),
-                            readers.streamOldValueReaders(recoveredRevisions, catalog.computeNumberFloor()))
-                    .distinct()
-                    .toList();
+            Map<Chunk, Long> recoveredRevisions = findRecoveredRevisions(applicable);
+            boolean isLevel2 = catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+            List<Build> incompleteBuilds = listIncompleteBuilds(
+                    catalog,
+                    input,
+                    recoveredRevisions,
+                    revision -> isLevel2 && current.input().edits().listsRevision(revision));
             if (!recoversChunks && !incompleteBuilds.isEmpty()) {
                 throw new ApiException(
                         ErrorCode.CONFLICT,
@@ -112,6 +112,43 @@ public final class ErasureCommands {
                         .closeAsAborted("some of its rows were erased or corrected before the recovery"));
             }
             return applicable.size();
+        }
+
+        /**
+         * Returns the command to propose. At feature level 1, a recovery would also end the readers that have all folded corrections, so it
+         * becomes a plain compaction where that is possible.
+         */
+        public ReplaceChunks adaptToFeatureLevel(Catalog catalog) {
+            if (!recoversChunks || catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
+                return this;
+            }
+            Dataset current = catalog.requireDataset(dataset);
+            Map<Chunk, Replacement> applicable = selectReplacements(catalog, current);
+            Map<Chunk, Long> revisions = findRecoveredRevisions(applicable);
+            DatasetInput input = replaceInput(current.input(), applicable, EditedFile.keepsPathDigests(catalog));
+            boolean isPlain =
+                    revisions.values().stream().allMatch(current.input().edits()::listsRevision)
+                            && !new InputReaders(catalog, current).forbidsReplacement()
+                            && listIncompleteBuilds(catalog, input, revisions, _ -> true)
+                                    .isEmpty();
+            return new ReplaceChunks(ownerId, dataset, replacements, !isPlain);
+        }
+
+        private Map<Chunk, Long> findRecoveredRevisions(Map<Chunk, Replacement> applicable) {
+            return applicable.values().stream()
+                    .filter(replacement -> recoversChunks && replacement.findNewFoldedRevision() > 0)
+                    .collect(Collectors.toMap(Replacement::replaced, Replacement::findNewFoldedRevision));
+        }
+
+        /** Returns the builds that need a row which {@code input} lacks, or a value that a recovered correction has replaced. */
+        private List<Build> listIncompleteBuilds(
+                Catalog catalog, DatasetInput input, Map<Chunk, Long> recoveredRevisions, LongPredicate isListed) {
+            InputReaders readers = new InputReaders(catalog, catalog.requireDataset(dataset));
+            return Stream.concat(
+                            readers.listIncompleteBuilds(input).stream(),
+                            readers.streamOldValueReaders(recoveredRevisions, catalog.computeNumberFloor(), isListed))
+                    .distinct()
+                    .toList();
         }
 
         private Map<Chunk, Replacement> selectReplacements(Catalog catalog, Dataset current) {

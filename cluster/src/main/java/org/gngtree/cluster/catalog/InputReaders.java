@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildState;
@@ -115,18 +116,19 @@ public final class InputReaders {
     }
 
     /**
-     * Returns the readers of the chunks in {@code foldedRevisions} that can lack a correction up to that revision. Only a version from before
-     * the recovery, whose number is at most {@code numberFloor}, is known to have the corrections up to its own revision.
+     * Returns the readers of the chunks in {@code foldedRevisions} that can lack a correction up to that revision. A reader has those up to its own
+     * revision if {@code isListed} accepts the folded one, or if it is a version from before the recovery, whose number is at most {@code numberFloor}.
      */
-    Stream<Build> streamOldValueReaders(Map<Chunk, Long> foldedRevisions, long numberFloor) {
+    Stream<Build> streamOldValueReaders(Map<Chunk, Long> foldedRevisions, long numberFloor, LongPredicate isListed) {
         return dataset.input().files().stream()
                 .flatMap(file -> file.chunks().stream()
                         .filter(foldedRevisions::containsKey)
-                        .flatMap(chunk -> streamReaders(file)
-                                .filter(build -> build.version() == null
-                                        || build.version().number() > numberFloor
-                                        || build.specification().resolveRevision()
-                                                < Objects.requireNonNull(foldedRevisions.get(chunk)))));
+                        .map(chunk -> Objects.requireNonNull(foldedRevisions.get(chunk)))
+                        .flatMap(folded -> streamReaders(file)
+                                .filter(build -> build.specification().resolveRevision() < folded
+                                        || (!isListed.test(folded)
+                                                && (build.version() == null
+                                                        || build.version().number() > numberFloor)))));
     }
 
     private Stream<Build> streamReaders(InputFile file) {

@@ -73,10 +73,11 @@ record ChunkReplacer(
                 .forEach(index -> onFailure.accept(tasks.get(index).erasable.chunk()));
         try {
             return committer.applyAsLong(new ErasureCommands.ReplaceChunks(
-                            ownerId,
-                            dataset.name(),
-                            results.stream().flatMap(Optional::stream).toList(),
-                            recoversChunks))
+                                    ownerId,
+                                    dataset.name(),
+                                    results.stream().flatMap(Optional::stream).toList(),
+                                    recoversChunks)
+                            .adaptToFeatureLevel(catalogSupplier.get()))
                     > 0;
         } catch (ApiException error) {
             var _ = committer.applyAsLong(new ImportCommands.AbortImport(ownerId));

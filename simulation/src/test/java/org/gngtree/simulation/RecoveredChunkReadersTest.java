@@ -1,0 +1,100 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The lost history has folded a correction that the backup has too, so no build that follows the correction has read an old value. */
+class RecoveredChunkReadersTest {
+    private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(
+            (descriptor, settings, runtime, log) -> {
+                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
+                node.start();
+                return node.getApi();
+            },
+            ScriptedCluster.createShape(3, 1)));
+    private final SimulatedCluster cluster = scenario.cluster;
+
+    @Test
+    void buildOfTheBackupCommits() {
+        scenario.runWithVersion(this::checkBuildOfTheBackup);
+    }
+
+    @Test
+    void versionThatPrecedesALateRecoveryIsRetained() {
+        checkLateRecovery(2);
+    }
+
+    @Test
+    void onlyVersionIsRetainedAtFeatureLevel1() {
+        featureLevels = FeatureLevels.INITIAL;
+        checkLateRecovery(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K1022: at feature level 1, a recovery that retires a version with old values also retires a later one")
+    void versionThatPrecedesALateRecoveryIsRetainedAtFeatureLevel1() {
+        featureLevels = FeatureLevels.INITIAL;
+        checkLateRecovery(2);
+    }
+
+    private void checkLateRecovery(int retainedVersionCount) {
+        scenario.runWithVersion(() -> {
+            scenario.updatePerson("p1", "corrected", null);
+            Chunk corrected = scenario.listChunks().getFirst();
+            Runnable restoreLog = cluster.backUpLog();
+            scenario.setRetention(1);
+            scenario.buildVersion();
+            waitForReplacement(corrected);
+            scenario.forceRecovery(restoreLog, List.of());
+            scenario.recoverDeletions(true);
+            BuildStatus build = scenario.buildVersion();
+
+            scenario.destroyFile(corrected.labelBlobName());
+            scenario.setRetention(retainedVersionCount);
+            waitForReplacement(corrected);
+
+            assertThat(scenario.getStatus().versions())
+                    .singleElement()
+                    .matches(version -> version.version() == build.version());
+            scenario.checkPersons("corrected");
+        });
+    }
+
+    private void checkBuildOfTheBackup() {
+        scenario.setRetention(1);
+        scenario.updatePerson("p1", "corrected", null);
+        Chunk corrected = scenario.listChunks().getFirst();
+        long buildId = scenario.client
+                .callNode(
+                        scenario.client.drawNode(),
+                        api -> api.submitBuild(DeletionScenario.DATASET, new BuildRequest(1L, 3, 16), null))
+                .id();
+        assertThat(cluster.getCommittedCatalog().requireBuild(buildId).version())
+                .isNull();
+        Runnable restoreLog = cluster.backUpLog();
+        waitForReplacement(corrected);
+        scenario.destroyFile(corrected.labelBlobName());
+        scenario.forceRecovery(restoreLog, List.of());
+        scenario.recoverDeletions(true);
+
+        assertThat(scenario.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        scenario.checkPersons("corrected");
+    }
+
+    private void waitForReplacement(Chunk chunk) {
+        scenario.scripted.convergence.waitUntilResolved(
+                "replacement", () -> scenario.listChunks().contains(chunk) ? "pending" : null);
+    }
+}
