@@ -14,6 +14,9 @@ queries for 100 s. From the 20th second on, each cell file was marked and its ca
 | Answers, all equal to a scan | 37,803 |
 | Failed queries; halted nodes | 0; 0 |
 
+**Second attempt.** Row files are now mapped too, and have the same handler. The truncation tests of both kinds of file passed with the C1 compiler alone (one run), and with the serial collector and no AVX (three runs).
+A run with C2 alone did not finish in its 100 s on a loaded machine. Reading without a mapping was not built, since the mapping saves a third of the time of a box and no failure is known.
+
 **Result.** Not reproduced, so nothing was changed, and there is no expected failure. The delivery of the error remains unspecified. Only Temurin 25 on x86-64 was tried.
 
 **Tests.** `CellFileTest.truncationUnderCompiledCodeRaisesNoError` raises real faults in a mapping, and

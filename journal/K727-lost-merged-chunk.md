@@ -27,4 +27,4 @@ so an unedited file can simply be imported again. Versions that have the chunk k
 
 **Cost.** While a version has the chunk, the list of files shows its rows under the first file.
 
-**Tests.** `LostFileTest.fileOfALostMergedChunkCanBeRemoved`, for the rows and for the column file. `oneFileOfALostMergedChunkCanBeRemovedAlone` is expected to fail.
+**Tests.** `LostFileTest.fileOfALostMergedChunkCanBeRemoved`, for the rows and for the column file; both fail if the option is ignored. `oneFileOfALostMergedChunkCanBeRemovedAlone` is expected to fail.
