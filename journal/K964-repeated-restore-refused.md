@@ -8,4 +8,4 @@
 
 **Fix.** The parts are recorded without the client's request, like the chunks of `generate`. A refused restore still has no effect, since it is aborted and its commit belongs to the request.
 
-**Test.** `LargestRequestsIT`, in which the race is a matter of chance: it showed in one of the two runs that got that far.
+**Test.** `LateExportWriteTest.attemptThatRecordsAPartAfterTheCommitDoesNotRefuseTheRestore`.

@@ -15,8 +15,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExportLocation;
+import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.formats.storage.AllowedSources;
@@ -92,6 +95,27 @@ class LateExportWriteTest {
                             .exports())
                     .isEmpty();
             assertThat(listNames(share.resolve("full").toFile())).isEmpty();
+        });
+    }
+
+    @Test
+    void attemptThatRecordsAPartAfterTheCommitDoesNotRefuseTheRestore() {
+        DeletionScenario scenario = createScenario(NO_ACCESS);
+        ExportLocation location = new ExportLocation(share.resolve("export").toString(), null);
+        Duration callDelay = Duration.ofSeconds(5);
+        Function<String, DatasetStatus> restorer = receiver -> scenario.client.callNode(
+                scenario.cluster.getNode(receiver), api -> api.loadExport("copy", location, "restore"));
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 2, row -> "p" + row % 10);
+            scenario.client.callWithRetries("export", api -> api.writeExport(DATASET, location, "export"));
+            scenario.cluster.getNetwork().delayCalls("coordinator-0"::equals, LeaderMethods.SUBMIT.name(), callDelay);
+            CompletableFuture<Void> lateAttempt = scenario.client.startTask(() -> restorer.apply("coordinator-0"));
+            scenario.client.sleep(Duration.ofSeconds(1));
+            long rowCount = restorer.apply("coordinator-1").rowCount();
+            lateAttempt.join();
+            scenario.client.sleep(callDelay);
+
+            assertThat(restorer.apply("coordinator-1").rowCount()).isEqualTo(rowCount);
         });
     }
 
