@@ -13,7 +13,7 @@
 
 1. Queries may use five times the compiler's time, which is the ratio of their scheduling weights. Builds and transfers keep the ratio of two.
 2. A worker that queries avoid counts against the limit, whether it is down or starting. The limit now holds at all times: a worker beyond it takes back a quarter in each period.
-3. A starting worker ranks after the other replicas, except in its own view.
+3. A starting worker ranks after the other replicas, except in its own view. At first that also made its substitutes decode cell files, which `CellFileRefillTest` caught.
 
 **Cost.** While the compiler and a build both have work in an overload, the build gets about a tenth of the core instead of a sixth (calculated). A worker with a slow processor takes its searches back when down or starting workers use up the limit, as it would have kept them in 0.5.0.
 
@@ -21,7 +21,7 @@
 |---|--:|--:|
 | `2e5a2146` | 4,163; 8,102; 11,809 | 0; 36; 506 |
 | 0.5.0 | 386; 304 | 0 |
-| With the fix | 484 | 0 |
+| With the fix | 484; 1,105; 211 | 0 |
 
 All runs are measured on a machine whose other cores were busy. The three changes were not measured separately.
 

@@ -60,9 +60,8 @@ public final class CellFileRefiller {
         backoffsByName.keySet().retainAll(names);
         for (String name : names) {
             if (!unrotatedNames.contains(name)
-                    && roles.isPublished(name)
                     && !store.isIntact(BlobNames.getSiblingName(name, BlobKind.CELLS))
-                    && roles.isPreferred(name)) {
+                    && roles.needsCellFile(name)) {
                 Backoff backoff =
                         backoffsByName.computeIfAbsent(name, _ -> new Backoff(node.scheduler(), MAX_RETRY_DELAY));
                 if (backoff.hasExpired()) {

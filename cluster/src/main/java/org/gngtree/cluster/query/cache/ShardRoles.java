@@ -68,6 +68,16 @@ public final class ShardRoles {
         return isPublished(name) && isPreferred(name);
     }
 
+    /** Like {@link #isServing}, but false on the substitute of a starting worker, which will have returned before the file pays. */
+    boolean needsCellFile(String name) {
+        Blob blob = node.getCatalog().blobs().get(name);
+        return blob != null
+                && isPreferred(name)
+                && blob.replicas().stream()
+                        .takeWhile(worker -> !worker.equals(node.getName()))
+                        .noneMatch(node.catalogClient().getSpeeds()::isStarting);
+    }
+
     /** Returns whether another replica answers the queries for shard {@code name}, so that only hedges and failovers reach this worker. */
     public boolean isStandby(String name) {
         Blob blob = node.getCatalog().blobs().get(name);
