@@ -138,6 +138,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [unreachable-input-timeouts](unreachable-input-timeouts.md) | A waiting build that gave no reason |
 | | [seed-dependent-tests](seed-dependent-tests.md) | Scripted tests that failed on other seeds |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
+| | [largest-requests](largest-requests.md) | The largest request of every route, at once |
 | | [final-check-0.5.0](final-check-0.5.0.md) | The independent check of release 0.5.0 |
 | | [standard-load](standard-load.md) | Sizing range queries and checking answers at full size |
 | | [nights-benchmark](nights-benchmark.md) | Appending rows between rebuilds, and counting bytes in the kernel |
@@ -416,13 +417,26 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K500](K500-overload-after-a-loss.md): the loss of workers can overload the others and stall a rebuild
 - [K520](K520-removed-corrected-rows.md): removed rows return without their correction after a restore
 - [K550](K550-scan-during-compaction.md): a compaction fails a running filtered scan
+- [K600](K600-orphan-repair.md): orphaned files were neither scrubbed nor repaired
 - [K601](K601-uncommitted-edits.md): `recover-deletions --apply` repeated edits that were never committed
 - [K602](K602-deletion-misses-rows.md): a deletion misses an open import, and a removed file that no version has
 - [K603](K603-reencoded-copy.md): a re-encoded copy of a file without a digest is appended
 - [K604](K604-unnamed-label-column.md): the first import after an upgrade from 0.4.0 stored no labels
 - [K605](K605-cancelled-build-memory.md): two workers ran out of memory after a cancelled build
+- [K606](K606-small-import-on-full-disks.md): on full disks, some imports got 503 until their client gave up
+- [K607](K607-erasure-limits.md): what a confirmed erasure does not cover
 - [K609](K609-query-retires-version.md): a query token can cause the retirement of a version
 - [K610](K610-linear-vector-digest.md): two constructed files have the same vector digest
+- [K612](K612-unannounced-close.md): a request failed on a reused connection that the node had closed without notice
+- [K614](K614-failed-prints.md): some of 60 concurrent prints failed
+- [K615](K615-adoption-limits.md): `adopt` missed a worker that was warming up, and vouches for an old copy
+- [K618](K618-status-under-load.md): `cluster status` called running nodes unresponsive
+- [K619](K619-loosened-bounds.md): two test bounds were loosened
+- [K620](K620-title-order-inputs.md): inputs of `TitleOrderIT` were dropped
+- [K621](K621-skipped-answer-checks.md): the benchmark skipped answer checks silently
+- [K622](K622-uncompared-replies.md): the independent checker missed two falsifications
+- [K623](K623-late-drain-request.md): a changed fault whose seed cannot be replayed
+- [K625](K625-unfinished-checks.md): three checks that never finished or cannot see a change
 - [K700](K700-overlapping-commits.md): two commits of one file name deleted each other's file
 - [K701](K701-replace-by-skipped-file.md): `--replace-by` deleted the rows of a skipped file
 - [K702](K702-frame-as-filter-operand.md): a data frame in a Python filter stood for its header
@@ -458,12 +472,12 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K740](K740-correction-memory.md): one correction of many rows ended every worker
 - [K741](K741-uneven-attributes.md): unevenly long attributes ended workers during a build
 - [K742](K742-decoder-memory.md): a query token ended a node with `decode-vectors`, and one JSON object did so in `load`
-- [K743](K743-filtered-candidate-lists.md): candidate lists with a large `in` filter end workers and coordinators
-- [K744](K744-concurrent-replacing-commits.md): concurrent commits with `replace_by` end the receiving node
+- [K743](K743-filtered-candidate-lists.md): candidate lists with a large `in` filter ended workers and coordinators
+- [K744](K744-concurrent-replacing-commits.md): concurrent commits with `replace_by` ended the receiving node
 - [K745](K745-corrections-stall-queries.md): a series of small corrections made unfiltered queries time out
 - [K746](K746-unindexed-attributes.md): unindexed rows with long attributes never stayed cached
 - [K747](K747-python-lost-reply.md): Python waited seven days for the lost reply of an export on the workers
-- [K748](K748-open-imports.md): an import token ends the coordinator by opening imports
+- [K748](K748-open-imports.md): an import token ended the coordinator by opening imports
 - [K749](K749-slow-compaction.md): with one slow disk, every compaction batch was aborted as an idle import
 - [K750](K750-slow-workers.md): two slow workers of 30 more than double a night
 - [K751](K751-hedge-feedback.md): hedges, standby indexes and retries multiply the work of an overload
@@ -482,9 +496,10 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K770](K770-audit-edit-results.md): the audit log could not tell a correction from its dry run
 - [K771](K771-dashboard-outdated-rows.md): the dashboard shows deleted and corrected rows unmarked
 - [K772](K772-smaller-dashboard-faults.md): smaller faults of the dashboard, commands and exports
+- [K773](K773-manual-contradictions.md): 19 contradictions in the manual of 0.5.0
 - [K774](K774-one-full-directory.md): one full data directory disables a worker whose other one has space
 - [K805](K805-version-with-erased-file.md): a restored version whose removed file was erased stays listed and unreadable
-- [K810](K810-shared-unindexed-cache.md): the unindexed rows of several datasets evict each other
+- [K810](K810-shared-unindexed-cache.md): the unindexed rows of several datasets evicted each other
 - [K830](K830-null-stored-as-value.md): Python stored a null vector as zeros, and a null label as another person's label
 - [K831](K831-client-keeps-old-authority.md): after a certificate rotation, a running Java client failed every call
 - [K832](K832-restart-exhausts-iterator.md): a restarted Python range search lost the values of its filter
@@ -530,4 +545,27 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K910](K910-pass-of-an-earlier-term.md): a leader that was elected again waited for its earlier pass for ever
 - [K935](K935-shedding-without-spare-capacity.md): the shedding of searches prolonged an overload
 - [K950](K950-pinned-carriers.md): a node deadlocks during its start
-- [K951](K951-slow-rolling-restart.md): a rolling restart under load delays queries by seconds
+- [K951](K951-slow-rolling-restart.md): a rolling restart under load delayed queries by seconds
+- [K960](K960-total-of-reservations.md): the reservations of a node could exceed its heap
+- [K961](K961-cancelled-search-waits-for-index.md): a cancelled search kept its memory until an index was loaded
+- [K962](K962-filtered-column-exceeds-heap.md): a filter on a column larger than the heap ended the worker
+- [K963](K963-many-datasets-delay-restart.md): with hundreds of datasets, a restarted worker took minutes to become ready
+- [K964](K964-repeated-restore-refused.md): a repeated restore on the workers got 409 although it had succeeded
+- [K970](K970-intact-file-marked-damaged.md): errors of other causes marked an intact file as damaged
+- [K971](K971-leader-search-after-slow-attempt.md): a search for the leader ended after one slow attempt
+- [K972](K972-lost-deletion-of-merged-files.md): the recovery from a lost deletion made its rows importable again
+- [K973](K973-decision-needs-lost-edit-file.md): after the loss of an edit file, no later restore could be decided
+- [K974](K974-slow-return-after-full-disk.md): a leader took 42 s to become ready after 5 s of a full disk
+- [K980](K980-unnamed-erased-chunk.md): after a restore, the decision passed over a chunk that had been erased whole
+- [K981](K981-moved-chunk-dropped.md): after a restore, the leader dropped a chunk that a late worker had just brought
+- [K1000](K1000-new-workers-stay-empty.md): added workers did not get their share
+- [K1001](K1001-few-dimensions-exhaust-the-heap.md): a rebuild of rows with few dimensions exhausted the heap
+- [K1010](K1010-java-filter-operands.md): a Java filter sent other values than an import stores
+- [K1011](K1011-python-value-subclasses.md): Python stored the name of a string enum, and cut nanoseconds
+- [K1013](K1013-removed-file-with-other-columns.md): a removed file brought a deleted person back once the dataset had another attribute
+- [K1014](K1014-repetition-after-an-abort.md): repeating an import that a deletion had aborted restored the person
+- [K1015](K1015-purge-before-recovery.md): after a restore, a purge or a build overtook the recovery of merged files
+- [K1016](K1016-concentrated-substitutes.md): a builder's shards had few substitutes, so two dead workers collapsed the queries
+- [K1020](K1020-restored-build-file-names.md): a build that a restore repeated committed a corrupt version
+- [K1021](K1021-correction-of-a-later-attribute.md): a decision dropped the correction of an attribute that the backup lacked
+- [K1022](K1022-recovery-ends-current-readers.md): the recovery of a chunk ended builds and versions that had its corrections

@@ -12,6 +12,7 @@ final class DiskWriteException extends IOException {
 
     /** Error messages quote this text, and should name the system's error. */
     @Override
+    @SuppressWarnings("OverrideThrowableToString")
     public String toString() {
         return String.valueOf(getCause());
     }
