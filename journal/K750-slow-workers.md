@@ -17,3 +17,7 @@ With four of 66 workers at a third of their core, a night took 69 s instead of 4
 and now counts the same batches in the build's profile. Its rows have 128 dimensions, because a holder needs four slices for a measurement.
 
 **What remains.** A slow holder with fewer than two slices per task slot is not measured. The test's original rows show that in `slowWorkersWithFewSlicesGetAtMostHalfTheirPassTasks`, which is expected to fail.
+
+**An attempt** let such a holder start a scan, from its elapsed time alone. That changed no count on three seeds. Each worker there has three to five slices, of which two start at once, and the slow ones ended the pass
+3 to 13 s later than usual. By the time that half of the holders have finished, the rest is below the 8 s that justify a scan. Halving three tasks would take a decision before the pass, without any evidence.
+A real holder with so few slices has at most a few hundred thousand rows.

@@ -2,6 +2,7 @@ package org.gngtree.cluster.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -9,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three workers with two slots hold the input of 20 equal tasks each. */
 class TaskQueuesTest {
@@ -92,6 +94,20 @@ class TaskQueuesTest {
         }
 
         assertThat(queues.listLaggards()).containsExactly("worker-0");
+    }
+
+    @Test
+    @ExpectedToFail("K1002: only a holder with queued tasks is judged")
+    void slowHolderWithoutQueuedTasksIsBacklogged() {
+        WorkerState holder = getWorker(0);
+        while (holder.queue.size() > 3) {
+            holder.load.countQueuedTask(holder.queue.remove(), -1);
+        }
+        finishOwnTasks(0, 20, 20);
+
+        queues.predictEnds(0, 100 * ELAPSED_NANOS);
+
+        assertThat(queues.listBackloggedHolders(Duration.ofSeconds(8))).containsExactly("worker-0");
     }
 
     @Test
