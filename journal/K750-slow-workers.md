@@ -20,4 +20,4 @@ and now counts the same batches in the build's profile. Its rows have 128 dimens
 
 **An attempt** let such a holder start a scan, from its elapsed time alone. That changed no count on three seeds. Each worker there has three to five slices, of which two start at once, and the slow ones ended the pass
 3 to 13 s later than usual. By the time that half of the holders have finished, the rest is below the 8 s that justify a scan. Halving three tasks would take a decision before the pass, without any evidence.
-A real holder with so few slices has at most a few hundred thousand rows.
+A real holder with so few slices has at most 96 MiB of values.
