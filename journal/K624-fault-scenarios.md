@@ -8,6 +8,6 @@ The repository's suite already had drains in `MaintenanceIT`, and slow disks and
 four coordinators restart, among them the outdated follower but not the last leader. The history checker covers the whole run.
 
 **Result.** 7 runs passed, and found no defect. A first one failed in the script, which discarded one node's unsynced writes twice.
-They took 84 to 261 s at load averages of 70 to 160, and an idle machine was not measured. The scenario runs beside the others, in one of the suite's parallel slots.
+They took 82 to 261 s at load averages of 65 to 160, and an idle machine was not measured. The scenario runs beside the others, in one of the suite's parallel slots.
 
 **Still missing.** S3 and the two clients under faults, and a missing directory fsync, which only the simulation sees.
