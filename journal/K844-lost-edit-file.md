@@ -13,6 +13,9 @@ Replicas that are damaged at different positions are now combined by a vote, lik
 If the rows have each chunk's 64-bit sum, and their file has the listed name and checksum, it stores that file again. No id and nothing in the catalog changes, so it works at every feature level, and a copy that returns is equal.
 It cannot restore a correction, a merged file, or a deletion of which some chunks are already erased. A new file for the remaining rows would cover the last two, but drop ids that a stopped worker may still have.
 
+**A gap,** found by an independent model tester (fixes). A node that had the ids in its cache took the file for readable, and restored nothing. A plan on such workers did not even fail.
+The check now reads the replicas, and every dry run makes it, which costs one small read per unmerged, unerased deletion. Test: `dryRunRestoresALostFileThatNodesHaveCached`, which failed before.
+
 **Open.** For those, the recovery changes the ids of intact rows. It now also removes merged files ([K727](K727-lost-merged-chunk.md)), and lets erasures complete ([K846](K846-lost-correction-blocks-erasure.md)).
 No node can answer by itself: the filter is not kept, and a count and a 64-bit sum do not determine a set of ids, so any answer could have a deleted row.
 

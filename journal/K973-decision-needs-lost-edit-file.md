@@ -19,4 +19,4 @@
 
 **Cost.** One failed read per lost file and use.
 
-**Test.** `LostFileTest.decisionAfterARestoreNeedsNoEditFileThatWasLostEarlier`, of which both cases failed before the fix.
+**Test.** `LostFileTest.decisionAfterARestoreNeedsNoEditFileThatWasLostEarlier`, of which both cases failed before the fix. `decisionAfterARestoreNeedsNoRewrittenCorrectionThatWasLost` is expected to fail.

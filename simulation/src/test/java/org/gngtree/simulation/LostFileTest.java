@@ -181,6 +181,44 @@ class LostFileTest {
         });
     }
 
+    /** Every worker that has evaluated a deletion or a query on the chunk has the ids in its cache. */
+    @Test
+    void dryRunRestoresALostFileThatNodesHaveCached() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p1");
+            DeletionRequest dryRun = new DeletionRequest(DeletionScenario.selectPersons("p1"), true);
+            cluster.getNodes().forEach(scenario::checkReads);
+            String name = scenario.listEdits().getFirst().fileName();
+            scenario.destroyFile(name);
+
+            client.callNode(cluster.getNode("worker-0"), api -> api.submitDeletion(DATASET, dryRun, null));
+
+            assertThat(scenario.scripted.listHolders(
+                            cluster.getCommittedCatalog().requireBlob(name)))
+                    .allMatch(node -> node.getMachine().getDisk().hasIntactFile(name));
+        });
+    }
+
+    /** The first file of the correction still awaits its deletion at the restore, and so becomes an orphan. */
+    @Test
+    @ExpectedToFail(
+            "K973: the origins in a lost, rewritten file are unknown, so an older orphaned correction blocks the decision")
+    void decisionAfterARestoreNeedsNoRewrittenCorrectionThatWasLost() {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            scenario.updatePerson("p1", "renamed", null);
+            scenario.buildVersion();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "rewrite", () -> scenario.listEdits().getFirst().firstRevision() == null ? "pending" : null);
+            scenario.destroyFile(scenario.listEdits().getFirst().fileName());
+            Runnable restoreLog = cluster.backUpLog();
+            long deletedCount = scenario.deletePersons("p8").deletedRowCount();
+            scenario.forceRecovery(restoreLog, List.of());
+
+            assertThat(scenario.recoverDeletions(true).deletedRowCount()).isEqualTo(deletedCount);
+        });
+    }
+
     /** Sixteen edits form one group for a merge, which the lost file fails. */
     @Test
     void lostCorrectionDoesNotKeepTheValuesInTheOtherFilesOfItsMerge() {

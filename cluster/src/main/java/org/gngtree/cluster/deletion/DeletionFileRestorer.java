@@ -46,26 +46,29 @@ final class DeletionFileRestorer {
             if (error.getCode() != ErrorCode.UNAVAILABLE) {
                 throw error;
             }
-            Dataset dataset = catalog.requireDataset(datasetName);
-            List<Edit> listed = dataset.input().edits().edits();
-            if (listed.stream()
+            if (catalog.requireDataset(datasetName).input().edits().edits().stream()
                             .noneMatch(
                                     edit -> String.valueOf(error.getMessage()).contains(edit.fileName()))
-                    || listed.stream()
-                            .noneMatch(
-                                    edit -> isLostDeletion(edit) && tryRestoreFile(catalog, dataset, edit, selector))) {
+                    || !restoreAnyFile(catalog, datasetName, selector)) {
                 throw error;
             }
             return planner.get();
         }
     }
 
-    /** A merged file has several deletions, which one filter does not tell apart. */
+    /** Returns whether {@code selector} has restored a file of {@code datasetName}. It reads the files of all unerased deletions. */
+    boolean restoreAnyFile(Catalog catalog, String datasetName, RowSelector selector) {
+        Dataset dataset = catalog.requireDataset(datasetName);
+        return dataset.input().edits().edits().stream()
+                .anyMatch(edit -> isLostDeletion(edit) && tryRestoreFile(catalog, dataset, edit, selector));
+    }
+
+    /** A merged file has several deletions, which one filter does not tell apart. The read bypasses the cache, which outlives the replicas. */
     private boolean isLostDeletion(Edit edit) {
         return edit.corrected() == null
                 && edit.firstRevision() == null
                 && edit.releaseId() == null
-                && !Tasks.tryAction("Reading " + edit.fileName(), () -> edits.loadIds(List.of(edit.fileName())));
+                && !Tasks.tryAction("Reading " + edit.fileName(), () -> edits.fetchSections(edit.fileName()));
     }
 
     private boolean tryRestoreFile(Catalog catalog, Dataset dataset, Edit edit, RowSelector selector) {

@@ -42,6 +42,8 @@ public final class DeletionService {
     public Deletion countRows(String dataset, Filter filter) {
         Catalog catalog = catalogClient.readLatest();
         long rowCount = createPlanner(dataset, filter).apply(catalog).countRows();
+        // The plan does not notice a lost file that its workers have cached.
+        committer.restorer.restoreAnyFile(catalog, dataset, createSelector(dataset, filter));
         return new Deletion(dataset, catalog.getDatasetRevision(dataset), rowCount, Deletion.State.DRY_RUN);
     }
 
