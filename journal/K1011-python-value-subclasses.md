@@ -1,6 +1,6 @@
 # K1011: Python stored the name of a string enum, and cut nanoseconds
 
-**Found by** an independent model tester (clients).
+**Found by** an independent model tester (clients). No release had the bug.
 
 | Value | Stored | Sent by a filter, or stored by the command |
 |---|---|---|

@@ -53,9 +53,11 @@ public final class AttributeScalars {
         } else if (value instanceof Boolean
                 || value instanceof CharSequence
                 || value instanceof Character
-                || value instanceof UUID
-                || value instanceof Enum) {
+                || value instanceof UUID) {
             return value.toString();
+        } else if (value instanceof Enum) {
+            // Release 0.5.0 has stored this text, which is in snake case.
+            return ApiJson.MAPPER.convertValue(value, String.class);
         } else if (value instanceof LocalDateTime time) {
             return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : time;
         } else if (value instanceof OffsetDateTime time) {
@@ -71,12 +73,17 @@ public final class AttributeScalars {
     }
 
     /**
-     * Like {@link #normalizeValue}, for a request. A timestamp with a zone becomes the text that a string column stores, which a date column refuses.
-     * Its date would select other rows of a string column.
+     * Like {@link #normalizeValue}, for a client's value that may belong to a string column. An {@link Instant} becomes its text, which a date
+     * column refuses. Other timestamps are refused, because the client of release 0.5.0 has stored another text for them than files give.
      */
-    static @Nullable Object encodeValue(@Nullable Object value) {
-        Object scalar = normalizeStringValue(value);
-        return scalar instanceof LocalDateTime ? formatText(scalar) : scalar;
+    public static @Nullable Object encodeValue(@Nullable Object value) {
+        if (value instanceof LocalDateTime || value instanceof OffsetDateTime || value instanceof ZonedDateTime) {
+            throw createRefusal(
+                    value,
+                    "a " + value.getClass().getSimpleName()
+                            + ", whose text is ambiguous; pass an Instant, a LocalDate or a string");
+        }
+        return normalizeStringValue(value);
     }
 
     public static boolean hasIntegerForm(String text) {
@@ -113,7 +120,7 @@ public final class AttributeScalars {
                 : normalizeValue(value);
     }
 
-    /** A timestamp without a zone is written as one in UTC, like those that release 0.5.0 has stored. */
+    /** A timestamp without a zone is written as one in UTC, like those that release 0.5.0 has stored from files. */
     private static String formatText(Object scalar) {
         return scalar instanceof LocalDateTime time
                 ? time.toInstant(ZoneOffset.UTC).toString()

@@ -62,11 +62,13 @@ class EqualValuesIT extends ImportFixture {
 
         assertThat(AttributeScalars.convertValue(AttributeDefinition.Type.STRING, midnight))
                 .isEqualTo(stored);
-        assertThat(Filter.createIn("captured", List.of(midnight)))
+        assertThatThrownBy(() -> Filter.createIn("captured", List.of(midnight)))
+                .hasMessageContaining("pass an Instant");
+        assertThat(Filter.createIn("captured", List.of(midnight.toInstant())))
                 .isEqualTo(Filter.createIn("captured", List.of(stored)));
-        assertThat(ColumnValues.fromMap(Map.of("captured", midnight)))
+        assertThat(ColumnValues.fromMap(Map.of("captured", midnight.toInstant())))
                 .isEqualTo(ColumnValues.fromMap(Map.of("captured", stored)));
-        assertThat(new ChunkColumns(null, Map.of("captured", List.of(midnight)))
+        assertThat(new ChunkColumns(null, Map.of("captured", List.of(midnight.toInstant())))
                         .normalizeValues()
                         .attributes())
                 .containsEntry("captured", List.of(stored));

@@ -83,7 +83,9 @@ final class ColumnBuffer {
     private static List<@Nullable Object> convertValues(AttributeDefinition definition, List<@Nullable Object> values) {
         List<@Nullable Object> converted = new ArrayList<>(values.size());
         try {
-            values.forEach(value -> converted.add(AttributeScalars.convertValue(definition.type(), value)));
+            boolean isString = definition.type() == AttributeDefinition.Type.STRING;
+            values.forEach(value -> converted.add(AttributeScalars.convertValue(
+                    definition.type(), isString ? AttributeScalars.encodeValue(value) : value)));
         } catch (IllegalArgumentException refusal) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,13 @@ class FilterOperandTest {
     }
 
     static Stream<Object> listRefusedValues() {
-        return Stream.of(new Date(0), new byte[] {1}, Optional.of("a"), 0x1p53);
+        return Stream.of(
+                new Date(0),
+                new byte[] {1},
+                Optional.of("a"),
+                0x1p53,
+                LocalDateTime.parse("2020-01-31T13:05:07"),
+                OffsetDateTime.parse("2020-01-31T13:05:07+01:00"));
     }
 
     @ParameterizedTest
@@ -45,6 +53,11 @@ class FilterOperandTest {
         assertThatThrownBy(() -> Filter.createEqual("column", value))
                 .isInstanceOf(ApiException.class)
                 .hasMessageContaining("a value of the filter is");
+    }
+
+    @Test
+    void enumConstantKeepsTheTextOfRelease050() {
+        assertThat(Filter.createEqual("day", DayOfWeek.MONDAY)).hasToString("{\"day\":{\"eq\":\"monday\"}}");
     }
 
     @Test
