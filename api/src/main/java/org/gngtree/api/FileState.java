@@ -14,7 +14,7 @@ public enum FileState {
     DELETED,
     /** Removed without an edit. A copy is appended. */
     REMOVED,
-    /** Removed and erased before a deletion or correction, which could not examine its rows. A copy is refused. */
+    /** Removed and erased before a deletion or correction, which could not examine its rows, or before a recovery, which can lose one. A copy is refused. */
     REMOVED_BEFORE_EDIT;
 
     public boolean hasRows() {
@@ -30,7 +30,8 @@ public enum FileState {
             case REMOVED_AFTER_CORRECTION -> "was removed after a correction of its rows";
             case DELETED -> "has no rows left, because they were deleted or it was removed after an edit";
             case REMOVED -> "was removed";
-            case REMOVED_BEFORE_EDIT -> "was removed before a deletion or correction, which may concern its rows";
+            case REMOVED_BEFORE_EDIT ->
+                "was removed before a deletion, a correction or a restore, so an edit may concern its rows";
         };
     }
 }

@@ -41,8 +41,10 @@ public record BeginEpoch(
                         .toList(),
                 clusterId));
         for (Dataset dataset : base.datasets().values()) {
-            editor.putDataset(
-                    dataset.withInput(dataset.input().skipIds(computeRowIdFloor(base, dataset), computeNumberFloor())));
+            DatasetInput input = dataset.input().skipIds(computeRowIdFloor(base, dataset), computeNumberFloor());
+            // A lost edit without matches has left no file, so it may have missed any removed one.
+            boolean recordsStates = base.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+            editor.putDataset(dataset.withInput(recordsStates ? input.recordMissedFiles(input) : input));
         }
         return 0;
     }

@@ -28,6 +28,7 @@ import org.pcollections.TreePMap;
  *     {@link FileState#CORRECTED} for a correction before an export. Empty at feature level 1
  * @param decidedOwnerIds the further owners of decided edit files, and those of the edits that have repeated their corrections. Null
  *     until a decision at feature level 2
+ * @param lastFileIdBeforeSchemaChange the files up to this id were read with fewer columns than the schema has. Null at feature level 1
  */
 public record DatasetEdits(
         List<Edit> edits,
@@ -37,9 +38,10 @@ public record DatasetEdits(
         long recoveredOwnerId,
         SortedMap<Long, ExportPin> exports,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, FileState> recordedStates,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> decidedOwnerIds) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> decidedOwnerIds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lastFileIdBeforeSchemaChange) {
     static final DatasetEdits NONE =
-            new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty(), null);
+            new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty(), null, null);
 
     public DatasetEdits {
         editedFiles = TreePMap.fromSortedMap(editedFiles);
@@ -107,7 +109,8 @@ public record DatasetEdits(
                 recoveredOwnerId,
                 exports,
                 recordedStates,
-                decidedOwnerIds);
+                decidedOwnerIds,
+                lastFileIdBeforeSchemaChange);
     }
 
     DatasetEdits withAcknowledgement(long revision) {
@@ -119,7 +122,21 @@ public record DatasetEdits(
                 recoveredOwnerId,
                 exports,
                 recordedStates,
-                decidedOwnerIds);
+                decidedOwnerIds,
+                lastFileIdBeforeSchemaChange);
+    }
+
+    DatasetEdits withSchemaChange(long lastFileId) {
+        return new DatasetEdits(
+                edits,
+                acknowledgedRevision,
+                editedFiles,
+                compactionCount,
+                recoveredOwnerId,
+                exports,
+                recordedStates,
+                decidedOwnerIds,
+                lastFileId);
     }
 
     DatasetEdits countCompaction() {
@@ -131,7 +148,8 @@ public record DatasetEdits(
                 recoveredOwnerId,
                 exports,
                 recordedStates,
-                decidedOwnerIds);
+                decidedOwnerIds,
+                lastFileIdBeforeSchemaChange);
     }
 
     /** Returns whether the operator has decided about the orphaned edit file of {@code ownerId}. */
@@ -153,7 +171,8 @@ public record DatasetEdits(
                 Math.max(recoveredOwnerId, ownerId),
                 exports,
                 recordedStates,
-                decidedIds);
+                decidedIds,
+                lastFileIdBeforeSchemaChange);
     }
 
     /** Adds the export {@code id}, or removes it if {@code pin} is null. */
@@ -167,7 +186,8 @@ public record DatasetEdits(
                 recoveredOwnerId,
                 pin == null ? pins.minus(id) : pins.plus(id, pin),
                 recordedStates,
-                decidedOwnerIds);
+                decidedOwnerIds,
+                lastFileIdBeforeSchemaChange);
     }
 
     /** Sets the recorded state of the file {@code fileId}, or removes it if {@code state} is null. */
@@ -181,7 +201,8 @@ public record DatasetEdits(
                 recoveredOwnerId,
                 exports,
                 state == null ? states.minus(fileId) : states.plus(fileId, state),
-                decidedOwnerIds);
+                decidedOwnerIds,
+                lastFileIdBeforeSchemaChange);
     }
 
     /** Like {@link #withEditedFile}, for a file that has lost rows. */
@@ -214,7 +235,8 @@ public record DatasetEdits(
                 recoveredOwnerId,
                 exports,
                 recordedStates,
-                decidedOwnerIds);
+                decidedOwnerIds,
+                lastFileIdBeforeSchemaChange);
     }
 
     DatasetEdits dropFileName(long fileId) {
@@ -231,6 +253,7 @@ public record DatasetEdits(
                 recoveredOwnerId,
                 exports,
                 recordedStates,
-                decidedOwnerIds);
+                decidedOwnerIds,
+                lastFileIdBeforeSchemaChange);
     }
 }

@@ -301,6 +301,17 @@ public record DatasetInput(
         return withEdits(changed);
     }
 
+    /** Records that the files so far were read without a column, if {@code imported} adds one to the schema. */
+    DatasetInput recordSchemaChange(DatasetSchema imported) {
+        DatasetSchema schema = declaredSchema;
+        boolean addsColumn = schema != null
+                && ((schema.labelColumn() == null && imported.labelColumn() != null)
+                        || imported.attributeColumns().stream()
+                                .anyMatch(column ->
+                                        schema.findAttribute(column.name()).isEmpty()));
+        return addsColumn ? withEdits(edits.withSchemaChange(lastFileId)) : this;
+    }
+
     /** Returns whether {@code fileId} names a present or removed file. The ids up to {@code numberFloor} have a gap. */
     boolean wasFileIdIssued(long fileId, long numberFloor) {
         return fileId <= lastFileId

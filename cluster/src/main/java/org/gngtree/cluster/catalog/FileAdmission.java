@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -40,7 +41,7 @@ final class FileAdmission {
 
     /** Throws if a file of the complete import {@code source} conflicts with those of {@code states}. */
     FileAdmission(FileStates states, Import source, boolean usesLevel2Rules) {
-        this.input = states.getInput();
+        this.input = usesLevel2Rules ? states.getInput().recordSchemaChange(source.getSchema()) : states.getInput();
         this.usesLevel2Rules = usesLevel2Rules;
         this.source = source;
         List<PendingFile> files = PendingFile.listFiles(source);
@@ -224,9 +225,10 @@ final class FileAdmission {
         return hasSameVectors(file, held) && (!hasColumns(file) || (hasColumns(held) && hasSameColumns(file, held)));
     }
 
-    /** The same bytes with other columns were only read with other options, and still have the old values. */
-    private static boolean isCorrectedCopy(FileIdentity file, FileIdentity removed) {
+    /** Other columns show no correction if the bytes are the same, or if {@code file} may have been read with more columns. */
+    private boolean isCorrectedCopy(FileIdentity file, FileIdentity removed) {
         return removed.acceptsCorrectedCopy()
+                && removed.id() > Objects.requireNonNullElse(input.edits().lastFileIdBeforeSchemaChange(), 0L)
                 && file.columnDigest() != null
                 && !isCopy(file, removed)
                 && !hasSameBytes(file, removed);

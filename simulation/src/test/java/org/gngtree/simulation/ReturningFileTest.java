@@ -1,0 +1,88 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+import static org.gngtree.simulation.DeletionScenario.DIMENSION;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gngtree.api.AttributeDefinition;
+import org.gngtree.api.ChunkColumns;
+import org.gngtree.api.ColumnValues;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.UpdateRequest;
+import org.gngtree.simulation.cluster.Client;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A removed file does not undo an edit when it is imported again. */
+class ReturningFileTest {
+    private static final Map<String, String> PERSON = Map.of("person", "a");
+    private static final Map<String, String> PERSON_AND_FINGER = Map.of("person", "a", "finger", "thumb");
+
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private final Client client = scenario.client;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatIsReadWithAnotherAttributeIsNoCorrectedVersion(boolean addsAttributeItself) {
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport("original", 1, PERSON)).isTrue();
+            UpdateRequest request = new UpdateRequest(
+                    DeletionScenario.selectPersons("a"), ColumnValues.fromMap(Map.of("person", "b")), null);
+            scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, "update")));
+            if (!addsAttributeItself) {
+                assertThat(tryImport("other", 2, PERSON_AND_FINGER)).isTrue();
+            }
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, 1, "removal"));
+
+            assertThat(tryImport("copy", 1, PERSON_AND_FINGER)).isFalse();
+        });
+    }
+
+    @Test
+    void deletionWithoutMatchesOutlastsARecovery() {
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport("original", 1, PERSON)).isTrue();
+            assertThat(tryImport("other", 2, Map.of("person", "b"))).isTrue();
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, 1, "removal"));
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            assertThat(scenario.deletePersons("a").deletedRowCount()).isZero();
+            scenario.forceRecovery(restoreLog, List.of());
+            scenario.recoverDeletions(true);
+
+            assertThat(tryImport("original", 1, PERSON)).isFalse();
+        });
+    }
+
+    /** Imports a file of one row, whose vector has only bytes of {@code vectorByte}. Returns whether the commit appends it. */
+    private boolean tryImport(String name, int vectorByte, Map<String, String> values) {
+        String key = scenario.createKey();
+        long previousRowCount = client.tryWithRetries("status", ErrorCode.NOT_FOUND, api -> api.getDataset(DATASET))
+                .map(DatasetStatus::rowCount)
+                .orElse(0L);
+        Map<String, List<Object>> columns = new TreeMap<>();
+        values.forEach((column, value) -> columns.put(column, List.of(value)));
+        List<AttributeDefinition> attributes = columns.keySet().stream()
+                .map(column -> new AttributeDefinition(column, AttributeDefinition.Type.STRING))
+                .toList();
+        ImportRequest request = new ImportRequest(DIMENSION, 0, null, Map.of(name, "bytes of " + name), false)
+                .withSchema(new DatasetSchema(DIMENSION, List.of(), null, attributes, false))
+                .withFilePolicy(false, false);
+        long importId = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, key))
+                .id();
+        byte[] vector = new byte[DIMENSION * Float.BYTES];
+        Arrays.fill(vector, (byte) vectorByte);
+        client.runWithRetries("upload", api -> api.uploadChunk(importId, 0, name, vector));
+        client.runWithRetries("columns", api -> api.uploadColumns(importId, 0, new ChunkColumns(null, columns)));
+        return client.tryWithRetries("commit", ErrorCode.CONFLICT, api -> api.commitImport(importId, 1))
+                .filter(status -> status.rowCount() > previousRowCount)
+                .isPresent();
+    }
+}
