@@ -90,6 +90,11 @@ class RecoveredChunkReadersTest {
         scenario.recoverDeletions(true);
 
         assertThat(scenario.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        waitForReplacement(corrected);
+        assertThat(cluster.getCommittedCatalog()
+                        .requireDataset(DeletionScenario.DATASET)
+                        .versions())
+                .anyMatch(version -> version.buildId() == buildId);
         scenario.checkPersons("corrected");
     }
 
