@@ -5,13 +5,15 @@
 **Cause.** The nodes refuse the batches that they cannot start soon, and a repeated batch has no precedence. Each answer thus goes to a random waiting batch. A client gave up once none of its batches had been answered for 60 s.
 With one of its twelve left, among 200 waiting ones and 4 answers a second, that has a probability of 30% (calculated).
 
-**Fix.** Once any batch has been answered since a refused one began, that one is retried for five retry timeouts, which was already the upper limit. Both clients do so.
+**Fix.** Both clients retry a refused batch for five retry timeouts, which was already the upper limit. The refusal itself shows that the cluster runs.
+
+**The first fix gained nothing.** It allowed the five timeouts once any batch of the client had been answered, which by the calculation above leaves 2% of the prints failing. Again eight of 60 failed.
+The answers do not come at an even rate: most prints ended in the last 30 s of the 180. With five timeouts whenever the last error was a refusal, two failed: their batch had been admitted at last, and had timed out. So one refusal now suffices.
 
 | Option | Verdict |
 |---|---|
 | The nodes serve the oldest first attempt first | The right order, but each worker refuses independently, and would have to reserve a place for a batch that is absent |
-| Always five timeouts | A client would wait five minutes for a cluster that answers nothing |
 
-**Limit.** A print still fails if none of its batches is answered in the first timeout: 2% of them in that run (calculated). A longer retry timeout prevents it.
+**Cost.** A client waits five minutes instead of one for a cluster that refuses all its batches.
 
-**Tests.** `GngTreeClientTest.answeredBatchesExtendTheRetriesOfARefusedOne` and its Python counterpart, each with a single answer.
+**Tests.** `GngTreeClientTest.refusedBatchIsRetriedBeyondTheRetryTimeout` and `test_only_a_refused_batch_is_retried_for_five_timeouts`.

@@ -41,3 +41,5 @@ An independent model tester found them by reading the documents. Each was compar
 | When a worker opens its port | After at most 20 s of warm-up, whether or not its indexes are loaded. The changelog's minute includes the start of the JVM |
 | The default vector | The rule of the input page. The help no longer abbreviates it |
 | The limit of one attempt | 120 s, counted for a long call from the node's last confirmation. Without any, K211 applies |
+
+An independent check found three of these rewordings weaker than the promises, so P1, the list of `EXPLICIT_ERRORS` and the 30 s until a node opens its port are restored. The guarantees name deletions and corrections under their limits.

@@ -1,11 +1,11 @@
 """Endpoints that cannot serve a request, and the timeout of a wait."""
 
-import itertools
 import socket
 import threading
 from collections import Counter
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import chain, repeat
 from unittest.mock import Mock
 
 import pytest
@@ -98,27 +98,23 @@ def test_queries_go_to_the_healthy_endpoints_in_turn(cluster, dataset, monkeypat
     assert 13 <= counts[endpoints[1]] <= 15
 
 
-@pytest.mark.parametrize(("answer_count", "expected_seconds"), [(0, 60), (1, 300), (1000, 300)])
-def test_answered_batches_extend_the_retries_of_a_refused_one(monkeypatch, answer_count, expected_seconds):
+@pytest.mark.parametrize(
+    ("route", "code", "expected_seconds"),
+    [("query-batch", "overloaded", 300), ("query-batch", "unavailable", 60), ("query", "overloaded", 60)],
+)
+def test_only_a_refused_batch_is_retried_for_five_timeouts(monkeypatch, route, code, expected_seconds):
     clock = Mock(monotonic=Mock(return_value=0.0))
     monkeypatch.setattr(_failover, "time", clock)
-    refused, answered = (Request("POST", f"/datasets/{name}/query-batch") for name in ("refused", "answered"))
-
-    def send_request(_endpoint, request, _timeout):
-        if request is refused:
-            raise gngtree.UnavailableError("overloaded", "refused")
-        return {}
-
-    sleep_counter = itertools.count()
 
     def advance_time(seconds):
         clock.monotonic.return_value += seconds
-        if next(sleep_counter) < answer_count:
-            caller.execute_request(answered)
 
     clock.sleep = advance_time
-    caller = _failover.FailoverCaller(["http://127.0.0.1:1"], Mock(send_request=send_request), 2, 60)
+    # A batch that is admitted at last can still time out.
+    errors = map(gngtree.UnavailableError, chain([code], repeat("unavailable")), repeat("refused"))
+    sender = Mock(send_request=Mock(side_effect=errors))
+    caller = _failover.FailoverCaller(["http://127.0.0.1:1"], sender, 2, 60)
 
     with pytest.raises(gngtree.UnavailableError, match="refused"):
-        caller.execute_request(refused)
+        caller.execute_request(Request("POST", f"/datasets/gallery/{route}"))
     assert clock.monotonic() == pytest.approx(expected_seconds)

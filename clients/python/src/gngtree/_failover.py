@@ -24,8 +24,8 @@ _MAX_REPORTED_ENDPOINT_COUNT = 5
 
 # A request tries this many endpoints even after its deadline, so that two faulty ones cannot hide a healthy cluster.
 _MIN_ENDPOINT_COUNT = 3
-# The answer to another batch extends the retries of a refused batch to this many retry timeouts.
-_MAX_BATCH_TIMEOUT_COUNT = 5
+# A refused batch is retried for this many retry timeouts, because many prints at once take minutes.
+_BATCH_TIMEOUT_COUNT = 5
 
 
 class FailoverCaller:
@@ -42,7 +42,6 @@ class FailoverCaller:
         self._failover_timeout = failover_timeout
         self._retry_timeout = retry_timeout
         self._current_index = 0
-        self._batch_answer_time = -float("inf")
         self._rotation = EndpointRotation(len(self._endpoints))
         # Until a node has accepted a connection, refusals by all endpoints mean wrong settings rather than a restart.
         self._cluster_reached = False
@@ -55,11 +54,11 @@ class FailoverCaller:
             first_index = self._rotation.select_endpoint(first_index)
         reported_error: UnavailableError | None = None
         failure_messages: dict[int, str] = {}
-        start_time = time.monotonic()
         first_failure_time = 0.0
         round_index = 0
         backoff_count = 0
         has_unanswered_attempt = False
+        timeout_count = 1
         untrusted_count = 0
         while True:
             failover_timeout = self._failover_timeout * 2 ** min(round_index, _MAX_TIMEOUT_DOUBLINGS)
@@ -83,8 +82,9 @@ class FailoverCaller:
                         raise ApiError("unauthenticated", error.detail) from error.__cause__
                     if reported_error is None:
                         first_failure_time = time.monotonic()
-                    is_refused_batch = is_overloaded and request.is_query_batch
-                    deadline = first_failure_time + self._compute_retry_seconds(start_time, is_refused_batch)
+                    if is_overloaded and request.is_query_batch:
+                        timeout_count = _BATCH_TIMEOUT_COUNT
+                    deadline = first_failure_time + timeout_count * self._retry_timeout
                     if len(failure_messages) >= min(endpoint_count, _MIN_ENDPOINT_COUNT):
                         deadline = min(deadline, request.deadline)
                     # A node's own explanation takes precedence over another node's missing reply.
@@ -112,15 +112,8 @@ class FailoverCaller:
                     raise
                 else:
                     self._cluster_reached = True
-                    if request.is_query_batch:
-                        self._batch_answer_time = time.monotonic()
                     return reply
             round_index += 1
-
-    def _compute_retry_seconds(self, start_time: float, is_refused_batch: bool) -> float:
-        """A refused batch is retried for longer once another has been answered, so that a print keeps its answers."""
-        is_extended = is_refused_batch and self._batch_answer_time > start_time
-        return self._retry_timeout * (_MAX_BATCH_TIMEOUT_COUNT if is_extended else 1)
 
 
 def _summarize_failures(messages: list[str], endpoint_count: int) -> str:

@@ -35,13 +35,12 @@ final class FailoverCaller {
 
     private static final int MAX_REPORTED_ENDPOINT_COUNT = 5;
 
-    /** The answer to another batch extends the retries of a refused batch to this many retry timeouts. */
-    private static final int MAX_BATCH_TIMEOUT_COUNT = 5;
+    /** A refused batch is retried for this many retry timeouts, because many prints at once take minutes. See journal/K614-failed-prints.md. */
+    private static final int BATCH_TIMEOUT_COUNT = 5;
 
     private final ClientOptions options;
     private final HttpSender sender;
     private final AtomicInteger currentEndpointIndex;
-    private volatile long batchAnswerNanoTime = System.nanoTime();
 
     /** Until a node has accepted a connection, refusals by all endpoints mean wrong settings rather than a restart. */
     private final AtomicBoolean clusterReached;
@@ -109,12 +108,12 @@ final class FailoverCaller {
     private HttpResponse<byte[]> retryCall(ApiCall call, int firstIndex) throws InterruptedException {
         int endpointCount = options.endpoints().size();
         int endpointIndex = firstIndex;
-        long startNanoTime = System.nanoTime();
         long firstFailureNanoTime = 0;
         ApiException reportedFailure = null;
         Map<Integer, String> failureMessages = new LinkedHashMap<>();
         int backoffCount = 0;
         boolean hasUnansweredAttempt = false;
+        boolean wasRefused = false;
         for (int attemptCount = 1; ; attemptCount++) {
             int round = (attemptCount - 1) / endpointCount;
             boolean overloaded;
@@ -122,9 +121,6 @@ final class FailoverCaller {
                 HttpResponse<byte[]> response = attemptCall(options.endpoints().get(endpointIndex), call, round);
                 if (attemptCount > 1) {
                     currentEndpointIndex.set(endpointIndex);
-                }
-                if (call.isQueryBatch()) {
-                    batchAnswerNanoTime = System.nanoTime();
                 }
                 return response;
             } catch (ApiException failure) {
@@ -145,6 +141,7 @@ final class FailoverCaller {
                         : !Responses.isConnectionFailure(failure.getCause());
                 failureMessages.put(endpointIndex, failure.getMessage());
                 overloaded = failure.getCode() == ErrorCode.OVERLOADED;
+                wasRefused |= overloaded;
                 if (reportedFailure == null) {
                     firstFailureNanoTime = System.nanoTime();
                 }
@@ -160,8 +157,7 @@ final class FailoverCaller {
             int nextIndex = (endpointIndex + 1) % endpointCount;
             currentEndpointIndex.compareAndSet(endpointIndex, nextIndex);
             endpointIndex = nextIndex;
-            long deadlineNanos =
-                    firstFailureNanoTime + computeRetryNanos(startNanoTime, overloaded && call.isQueryBatch());
+            long deadlineNanos = firstFailureNanoTime + computeRetryNanos(wasRefused && call.isQueryBatch());
             boolean roundComplete = attemptCount % endpointCount == 0;
             if (System.nanoTime() - deadlineNanos >= 0 || (roundComplete && !clusterReached.get())) {
                 boolean nodeReplied = reportedFailure.getCause() == null;
@@ -185,12 +181,9 @@ final class FailoverCaller {
         }
     }
 
-    /** A refused batch is retried for longer once another has been answered, so that a print keeps its answers. See journal/K614-failed-prints.md. */
-    private long computeRetryNanos(long startNanoTime, boolean isRefusedBatch) {
+    private long computeRetryNanos(boolean isRefusedBatch) {
         long timeoutNanos = options.retryTimeout().toNanos();
-        return isRefusedBatch && batchAnswerNanoTime - startNanoTime > 0
-                ? (long) ((double) MAX_BATCH_TIMEOUT_COUNT * timeoutNanos)
-                : timeoutNanos;
+        return isRefusedBatch ? (long) ((double) BATCH_TIMEOUT_COUNT * timeoutNanos) : timeoutNanos;
     }
 
     /** {@code messages} has the last failure of each endpoint that was tried. */

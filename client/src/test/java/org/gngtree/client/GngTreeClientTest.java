@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(50)
@@ -143,23 +144,21 @@ class GngTreeClientTest {
 
     /** The first seven pauses take at least 3.1 s, which exceeds the retry timeout. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 8})
-    void answeredBatchesExtendTheRetriesOfARefusedOne(int answerCount) throws IOException {
+    @EnumSource(names = {"OVERLOADED", "UNAVAILABLE"})
+    void refusedBatchIsRetriedBeyondTheRetryTimeout(ErrorCode lastErrorCode) throws IOException {
         QueryBatchRequest batch = QueryBatchRequest.create(List.of(QueryRequest.createKnn(new float[1], 1)));
         AtomicInteger attemptCount = new AtomicInteger();
-        CompletableFuture<GngTreeClient> client = new CompletableFuture<>();
         cluster.addNode(request -> {
             if (request.line().contains("/refused/") && attemptCount.incrementAndGet() <= 8) {
-                if (attemptCount.get() <= answerCount) {
-                    client.join().runQueryBatch("answered", batch);
-                }
-                return Reply.createError(ErrorCode.OVERLOADED, "too many queries");
+                return attemptCount.get() < 8
+                        ? Reply.createError(ErrorCode.OVERLOADED, "too many queries")
+                        : Reply.createError(lastErrorCode, "the last error");
             }
             return new Reply(200, "{\"answers\": [{\"version\": 1}]}");
         });
-        client.complete(cluster.createClient(options -> options.withRetryTimeout(Duration.ofSeconds(3))));
+        GngTreeClient client = cluster.createClient(options -> options.withRetryTimeout(Duration.ofSeconds(3)));
 
-        assertThat(client.join().runQueryBatch("refused", batch)).hasSize(1);
+        assertThat(client.runQueryBatch("refused", batch)).hasSize(1);
     }
 
     @Test
