@@ -131,7 +131,7 @@ final class ColumnReader {
     private long countReply(ColumnFileStore.ReadReply reply, Deadline deadline) {
         long byteCount =
                 (long) reply.ids().length * REPLY_BYTES_PER_ROW + REPLY_COPY_COUNT * countBytes(reply.columns());
-        deadline.abortOnFailure(() -> memory.addBytes(byteCount));
+        memory.addReplyBytes(byteCount, deadline);
         return byteCount;
     }
 

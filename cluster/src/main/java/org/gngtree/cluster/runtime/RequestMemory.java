@@ -168,6 +168,26 @@ public final class RequestMemory implements AutoCloseable {
         retainBytes(0, 0);
     }
 
+    /**
+     * Like {@link #addBytes}, for a reply that arrives on another thread, so a refusal fails {@code deadline} too. The late reply of a hedged
+     * call does not, because other parts of its request can share the deadline and still run.
+     */
+    public void addReplyBytes(long byteCount, Deadline deadline) {
+        deadline.abortOnFailure(() -> {
+            try {
+                addBytes(byteCount);
+            } catch (ApiException error) {
+                if (isOpen()) {
+                    throw error;
+                }
+            }
+        });
+    }
+
+    private synchronized boolean isOpen() {
+        return !isClosed;
+    }
+
     /** Releasing a reservation runs the actions of its waiters, so it happens outside the monitor. */
     private boolean tryGrow(long byteCount, long addedBytes) {
         MemoryBudget.Reservation replaced = null;

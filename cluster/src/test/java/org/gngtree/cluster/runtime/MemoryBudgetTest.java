@@ -153,6 +153,22 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void onlyTheReplyToARunningStepFailsItsDeadline() {
+        Deadline deadline = Deadline.start(scheduler, null);
+        RequestMemory ended = new RequestMemory(budget, MemoryPool.SMALL_REQUESTS);
+        ended.close();
+
+        ended.addReplyBytes(1, deadline);
+        assertThat(deadline.getExpiry()).isNotDone();
+
+        try (RequestMemory running = new RequestMemory(budget, MemoryPool.SMALL_REQUESTS)) {
+            assertThatThrownBy(() -> running.addReplyBytes(HEAP_BYTES, deadline))
+                    .isInstanceOf(ApiException.class);
+        }
+        assertThat(deadline.getExpiry()).isCompletedExceptionally();
+    }
+
+    @Test
     void requestAboveHalfTheHeapIsRefusedForGood() {
         assertThatThrownBy(() -> new RequestMemory(budget, MemoryPool.SMALL_REQUESTS)
                         .reserveAhead(HEAP_BYTES / 2 + 1, Duration.ZERO))

@@ -132,8 +132,7 @@ final class ScanPasses {
                                             requestBytes,
                                             () -> node.peers().startCall(worker, InputScan.SCAN, request)))
                             .thenApply(reply -> {
-                                deadline.abortOnFailure(
-                                        () -> memory.addBytes(reply.hitCount() * HitAccumulator.BYTES_PER_HIT));
+                                memory.addReplyBytes(reply.hitCount() * HitAccumulator.BYTES_PER_HIT, deadline);
                                 return reply;
                             });
                 },

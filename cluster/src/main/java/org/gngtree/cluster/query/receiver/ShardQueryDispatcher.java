@@ -394,7 +394,7 @@ final class ShardQueryDispatcher {
                     }
                 })
                 .thenApply(reply -> {
-                    deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));
+                    memory.addReplyBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT, deadline);
                     List<Part> parts = new ArrayList<>();
                     for (int index = 0; index < sentQueries.size(); index++) {
                         parts.add(new Part(
