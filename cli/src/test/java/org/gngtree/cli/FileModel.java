@@ -47,7 +47,7 @@ final class FileModel {
                 return isRemoved || personsByRow.isEmpty() ? FileState.DELETED : FileState.PARTLY_DELETED;
             }
             if (isRemoved && isCorrected) {
-                return FileState.REMOVED_AFTER_CORRECTION;
+                return hasMissedEdit ? FileState.DELETED : FileState.REMOVED_AFTER_CORRECTION;
             }
             if (isRemoved) {
                 return hasMissedEdit ? FileState.REMOVED_BEFORE_EDIT : FileState.REMOVED;

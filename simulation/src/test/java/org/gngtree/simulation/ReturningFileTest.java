@@ -34,15 +34,28 @@ class ReturningFileTest {
     void copyThatIsReadWithAnotherAttributeIsNoCorrectedVersion(boolean addsAttributeItself) {
         scenario.scripted.runUnchecked(() -> {
             assertThat(tryImport("original", 1, PERSON)).isTrue();
-            UpdateRequest request = new UpdateRequest(
-                    DeletionScenario.selectPersons("a"), ColumnValues.fromMap(Map.of("person", "b")), null);
-            scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, "update")));
+            correctPerson();
             if (!addsAttributeItself) {
                 assertThat(tryImport("other", 2, PERSON_AND_FINGER)).isTrue();
             }
             client.callWithRetries("remove", api -> api.removeFile(DATASET, 1, "removal"));
 
             assertThat(tryImport("copy", 1, PERSON_AND_FINGER)).isFalse();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void correctedVersionIsAppendedUnlessADeletionHasMissedTheFile(boolean deletesPerson) {
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport("original", 1, PERSON)).isTrue();
+            correctPerson();
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, 1, "removal"));
+            if (deletesPerson) {
+                scenario.deletePersons("b");
+            }
+
+            assertThat(tryImport("corrected", 1, Map.of("person", "b"))).isNotEqualTo(deletesPerson);
         });
     }
 
@@ -59,6 +72,12 @@ class ReturningFileTest {
 
             assertThat(tryImport("original", 1, PERSON)).isFalse();
         });
+    }
+
+    private void correctPerson() {
+        UpdateRequest request = new UpdateRequest(
+                DeletionScenario.selectPersons("a"), ColumnValues.fromMap(Map.of("person", "b")), null);
+        scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, "update")));
     }
 
     /** Imports a file of one row, whose vector has only bytes of {@code vectorByte}. Returns whether the commit appends it. */

@@ -3,6 +3,7 @@ package org.gngtree.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -296,6 +297,12 @@ public record DatasetInput(
         for (FileIdentity file : examined.removedFiles) {
             if (!examinedIds.contains(file.id()) && !edits.editedFiles().containsKey(file.id())) {
                 changed = changed.withRecordedState(file.id(), FileState.REMOVED_BEFORE_EDIT);
+            }
+        }
+        // Without its recorded state, a file counts as deleted, and accepts no corrected version.
+        for (Map.Entry<Long, FileState> file : examined.edits.recordedStates().entrySet()) {
+            if (file.getValue() == FileState.REMOVED_AFTER_CORRECTION && !examinedIds.contains(file.getKey())) {
+                changed = changed.withRecordedState(file.getKey(), null);
             }
         }
         return withEdits(changed);
