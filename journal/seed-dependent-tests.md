@@ -64,3 +64,8 @@ The test now decodes the prefetched replies, and asserts that no shard with one 
 
 **The simulator** let a disk operation keep its drawn delay of up to 44 s after the disk had recovered, so the worker stopped its heartbeats. Ending these operations at the recovery made the test weaker, and is undone.
 The product is right to count a disk as [hung](disk-failures.md) while an operation has run for 30 s, so the original test was wrong on 1 of 30 seeds. It now starts its 10 s at the end of such a stall, and is otherwise the original. 40 seeds pass.
+
+## A period without an answer
+
+Seed 4 of `DeletionFaultTest` failed its guard against an idle run at `2f149cfd`. Its log shows three to four paused workers and one or two missing coordinators for nearly the whole four minutes, so all 19 queries rightly failed.
+The faults and the load now continue for a second period if the first had no answer. The guard and all other checks are unchanged.

@@ -106,7 +106,13 @@ class DeletionFaultTest {
                 new FaultInjector(scenario.cluster, faults, random.drawElements(List.of(FaultKind.values()), 8));
         scenario.cluster.addListener(injector);
         injector.startInjection();
-        CompletableFuture<Void> end = scenario.cluster.getClientProcess().startTimer(FAULT_DURATION);
+        // The random faults can exceed the tolerated ones for a whole period, in which no query is answered.
+        CompletableFuture<Void> end = client.startTask(() -> {
+            client.sleep(FAULT_DURATION);
+            if (answerChecks.isEmpty()) {
+                client.sleep(FAULT_DURATION);
+            }
+        });
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
         tasks.add(repeatUntil(end, 15, () -> changeRows(tasks)));
         tasks.add(repeatUntil(end, 30, this::changeVersions));
