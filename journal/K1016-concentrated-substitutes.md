@@ -18,3 +18,5 @@ Nothing moved replicas back. In the next version, one builder had 18 of 29 shard
 **Cost.** If two or more of a builder's four copysets have a slow worker, those get some replicas again.
 
 **Test.** `IndexCopysetSelectorTest`.
+
+**Measured.** The same history with the fix [collapsed again](faults-on-30-workers.md#the-fourth-series), so this was one cause of several. In the overloaded night's version, the workers with shards held 42 to 98 index files.

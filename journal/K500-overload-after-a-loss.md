@@ -70,3 +70,8 @@ Thirty seconds, as for a first replica, would refill all files of a machine that
 The effect of the refill on the queries' latency was not measured.
 
 Both tests of a loss in `SubstituteCostTest` fail without it. The second shows that a rebuild reads each row once when two workers have the same row file.
+
+## What remains in 0.6.0
+
+A night with two dead workers [still collapses after an overloaded night](faults-on-30-workers.md#the-fourth-series). A substitute reads its candidates from the chunks, and during a build it refills no row file.
+`SubstituteCostTest.queryReadsNoChunkTwoMinutesAfterALossDuringABuild` is expected to fail for that. The simulation has no shared processor, so no test shows the collapse itself.

@@ -17,3 +17,5 @@ The answers do not come at an even rate: most prints ended in the last 30 s of t
 **Cost.** A client waits five minutes instead of one for a cluster that refuses all its batches.
 
 **Tests.** `GngTreeClientTest.refusedBatchIsRetriedBeyondTheRetryTimeout` and `test_only_a_refused_batch_is_retried_for_five_timeouts`.
+
+**Measured.** With the final rule none of the 60 prints failed, in one run of 185 s.

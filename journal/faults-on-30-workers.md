@@ -71,3 +71,38 @@ With two dead workers, a night measured 2.6 and 3.8 million rows remotely, again
 ## The fourth series
 
 **Question.** What saturates a substitute during a night with two dead workers, and do the fixes since the third series meet the targets? One machine cannot answer it: its workers share one page cache and one disk.
+
+One cluster with AVX2, in three zones, for 52 core-hours. All 2,788 compared answers equalled a scan. The seconds are the sum of the phases. A load without a build began 20 s after the kill, unless noted.
+
+| Commit | Condition, in order | Night, s | Moved rows | Query p50, p99 ms | Failed queries | Full collections |
+|---|---|--:|--:|---|--:|--:|
+| `05c487f8` | Night | 73 | 6% | 106, 871 | 0 | not read |
+| | No build | | | 45, 740 | 0 | |
+| | Workers 2 and 19 dead, from 2 s after the kill | | | 60, **6,349** | 0 | |
+| | The same, a night | 91 | 13% | 140, **2,421** | 0 | 11 |
+| `db9ab8a2` | Night after a restart of all nodes | 112 | 13% | 133, 1,168 | 0 | 13 |
+| | Night | 69 | 8% | 93, 1,104 | 0 | 3 |
+| | Workers 11 and 27 slowed | 88 | 15% | 114, 1,295 | 0 | 1 |
+| | Overload | 214 | 17% | 3,731, 23,724 | 30,527 | 371 |
+| | Workers 7 and 24 dead, no build | | | 81, 710 | 0 | 0 |
+| | The same, a night | **167** | 21% | **5,431, 62,095** | **5** | 77 |
+| `ffea866c` | After a restart of all nodes, workers 11 and 27 slowed | 122 | 18% | 129, 1,595 | 0 | 0 |
+| | Overload | **294** | 25% | 3,693, 29,032 | 43,848 | 193 |
+| | No build | | | 55, 661 | 0 | |
+| | Workers 7 and 24 dead, no build | | | 74, 848 | 0 | 0 |
+| | The same, a night | **170** | 22% | **4,465, 73,466** | **567** | 45 |
+
+| Target | Result |
+|---|---|
+| Two dead: a p99 of 3 times that with all up | 1.0x and 1.3x. **The first 15 s after the kill miss it:** cubes took 4 to 13 s while the substitutes decoded their cell files |
+| Two dead, a night: 1.5x, a p99 of 2 s, no failed query | **Missed three times.** 1.2x with 2.4 s after a plain night; a collapse after each overloaded night |
+| Two slow: the same | 1.3x and 1.3 s. After a restart, 1.1x of such a night and 1.6 s |
+| Overload: 4x, and half of the capacity | 3.1x, and **4.3x** in the second night after a restart. About 73 and 65 answers a second, against about 120 without a build |
+
+**What saturates a substitute.** In the second collapse, one worker's searches took 35% of its core before the build, with 3,000 reads a second. During `shards` the host withheld 11%, and about 20% went to other processes, mainly the tunnel.
+Its searches got 42%, its build 12%, and it was never idle. The first collapse looked alike. So the core is exhausted, and the build's floor is not what starves the searches.
+
+**Why an overloaded night prepares that.** It replaced one holder, which then built no shard, and left others with up to 33 instead of 24. The next night therefore moved 21% of the rows instead of 13%, and that traffic costs every core.
+The first collapse also had [concentrated substitutes](K1016-concentrated-substitutes.md). **Fixing those did not prevent the second.** The busiest substitute read 225,000 remote rows in the load before it, against 312,000.
+
+**Not tried:** giving a replaced holder its share of the shards, moving fewer rows while workers are dead, and suspending hedges in an overload. The two overloaded nights made 29,000 and 86,000 of them, and about 4,700 index loads each.
