@@ -436,6 +436,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K621](K621-skipped-answer-checks.md): the benchmark skipped answer checks silently
 - [K622](K622-uncompared-replies.md): the independent checker missed two falsifications
 - [K623](K623-late-drain-request.md): a changed fault whose seed cannot be replayed
+- [K624](K624-fault-scenarios.md): faults that the final check omitted
 - [K625](K625-unfinished-checks.md): three checks that never finished or cannot see a change
 - [K700](K700-overlapping-commits.md): two commits of one file name deleted each other's file
 - [K701](K701-replace-by-skipped-file.md): `--replace-by` deleted the rows of a skipped file
@@ -560,12 +561,17 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K981](K981-moved-chunk-dropped.md): after a restore, the leader dropped a chunk that a late worker had just brought
 - [K1000](K1000-new-workers-stay-empty.md): added workers did not get their share
 - [K1001](K1001-few-dimensions-exhaust-the-heap.md): a rebuild of rows with few dimensions exhausted the heap
+- [K1002](K1002-missed-backlog.md): a slow holder whose shards have all started is not replaced
 - [K1010](K1010-java-filter-operands.md): a Java filter sent other values than an import stores
 - [K1011](K1011-python-value-subclasses.md): Python stored the name of a string enum, and cut nanoseconds
 - [K1013](K1013-removed-file-with-other-columns.md): a removed file brought a deleted person back once the dataset had another attribute
 - [K1014](K1014-repetition-after-an-abort.md): repeating an import that a deletion had aborted restored the person
 - [K1015](K1015-purge-before-recovery.md): after a restore, a purge or a build overtook the recovery of merged files
 - [K1016](K1016-concentrated-substitutes.md): a builder's shards had few substitutes, so two dead workers collapsed the queries
+- [K1017](K1017-late-reply-ends-candidate-list.md): the late reply of a paused worker failed a whole candidate list
 - [K1020](K1020-restored-build-file-names.md): a build that a restore repeated committed a corrupt version
 - [K1021](K1021-correction-of-a-later-attribute.md): a decision dropped the correction of an attribute that the backup lacked
 - [K1022](K1022-recovery-ends-current-readers.md): the recovery of a chunk ended builds and versions that had its corrections
+- [K1023](K1023-corrected-copy-with-more-columns.md): a re-encoded copy of a corrected and removed file restored the old values
+- [K1024](K1024-restore-loses-removed-file-mark.md): after a restore, a removed file brought back a deleted person
+- [K1025](K1025-corrected-file-returns-deleted-person.md): the corrected version of a removed file brought a deleted person back

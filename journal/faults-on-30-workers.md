@@ -97,7 +97,7 @@ One cluster with AVX2, in three zones, for 52 core-hours. All 2,788 compared ans
 | Two dead: a p99 of 3 times that with all up | 1.0x and 1.3x. **The first 15 s after the kill miss it:** cubes took 4 to 13 s while the substitutes decoded their cell files |
 | Two dead, a night: 1.5x, a p99 of 2 s, no failed query | **Missed three times.** 1.2x with 2.4 s after a plain night; a collapse after each overloaded night |
 | Two slow: the same | 1.3x and 1.3 s. After a restart, 1.1x of such a night and 1.6 s |
-| Overload: 4x, and half of the capacity | 3.1x, and **4.3x** in the second night after a restart. About 73 and 65 answers a second, against about 120 without a build |
+| Overload: 4x, and half of the capacity | 3.1x, and **4.3x** in the second night after a restart. About 73 and 65 answers a second, against about 120 without a build. The load was thus only 1.7 times the capacity |
 
 **What saturates a substitute.** In the second collapse, one worker's searches took 35% of its core before the build, with 3,000 reads a second. During `shards` the host withheld 11%, and about 20% went to other processes, mainly the tunnel.
 Its searches got 42%, its build 12%, and it was never idle. The first collapse looked alike. So the core is exhausted, and the build's floor is not what starves the searches.
