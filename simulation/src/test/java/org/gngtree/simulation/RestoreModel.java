@@ -26,16 +26,31 @@ final class RestoreModel {
 
     /**
      * @param person null if an edit has matched the row while no version had its removed file
+     * @param possiblePersons the values that the row can have, which is only {@code person} unless that is null
      * @param isOptional whether a lost history may have erased the row with its removed file
      */
     private record Row(
-            String fileName, String label, @Nullable String person, boolean isOptional) {}
+            String fileName, String label, @Nullable String person, Set<String> possiblePersons, boolean isOptional) {
+
+        /** An edit may or may not change a row unless it {@code isReached}. */
+        Row applyEdit(String oldPerson, @Nullable String newPerson, boolean isReached) {
+            Set<String> persons = new HashSet<>(possiblePersons);
+            if (isReached) {
+                persons.remove(oldPerson);
+            }
+            if (newPerson != null) {
+                persons.add(newPerson);
+            }
+            return new Row(
+                    fileName, label, isReached && person != null ? newPerson : null, persons, isOptional || !isReached);
+        }
+    }
 
     record Backup(SortedMap<Long, Row> rows, Set<String> presentFiles) {}
 
     void addRow(long id, String fileName, String label, String person) {
         assertThat(issuedIds.add(id)).as("id %d is new", id).isTrue();
-        rows.put(id, new Row(fileName, label, person, false));
+        rows.put(id, new Row(fileName, label, person, Set.of(person), false));
         presentFiles.add(fileName);
     }
 
@@ -55,11 +70,9 @@ final class RestoreModel {
         versions.forEach(version -> reachedFiles.addAll(filesByVersion.getOrDefault(version.version(), Set.of())));
         rows.values()
                 .removeIf(row -> newPerson == null && person.equals(row.person) && reachedFiles.contains(row.fileName));
-        rows.replaceAll((_, row) -> !person.equals(row.person)
-                ? row
-                : reachedFiles.contains(row.fileName)
-                        ? new Row(row.fileName, row.label, newPerson, row.isOptional)
-                        : new Row(row.fileName, row.label, null, true));
+        rows.replaceAll((_, row) -> row.possiblePersons.contains(person)
+                ? row.applyEdit(person, newPerson, reachedFiles.contains(row.fileName))
+                : row);
     }
 
     List<String> listPersons() {
@@ -77,8 +90,12 @@ final class RestoreModel {
     /** Undoes the later imports and removals, and keeps the edits. */
     void restoreWithEdits(Backup backup) {
         rows.keySet().retainAll(backup.rows.keySet());
-        rows.replaceAll((_, row) ->
-                new Row(row.fileName, row.label, row.person, row.isOptional || !presentFiles.contains(row.fileName)));
+        rows.replaceAll((_, row) -> new Row(
+                row.fileName,
+                row.label,
+                row.person,
+                row.possiblePersons,
+                row.isOptional || !presentFiles.contains(row.fileName)));
         presentFiles.clear();
         presentFiles.addAll(backup.presentFiles);
     }
@@ -97,7 +114,7 @@ final class RestoreModel {
                 .filter(row -> person.equals(row.person) && !row.isOptional && presentFiles.contains(row.fileName))
                 .count();
         long maxCount = rows.values().stream()
-                .filter(row -> row.person == null || person.equals(row.person))
+                .filter(row -> row.possiblePersons.contains(person))
                 .count();
         assertThat(rowCount).as("rows of " + person).isBetween(minCount, maxCount);
     }

@@ -134,7 +134,7 @@ class RestoreModelTest {
         for (long version : listVersions()) {
             QueryRequest request = QUERY.withVersion(version);
             (retiredVersions.contains(version)
-                            ? tryRequest(api -> api.runQuery(DATASET, request))
+                            ? tryRequest(api -> api.runQuery(DATASET, request), ErrorCode.NOT_FOUND)
                             : client.tryWithRetries(
                                     "query", ErrorCode.NOT_FOUND, api -> api.runQuery(DATASET, request)))
                     .ifPresent(answer -> model.checkAnswer(answer, false));
@@ -155,7 +155,12 @@ class RestoreModelTest {
 
     /** The restore of the latest state is a forced recovery that loses no commit. */
     private Backup createBackup() {
-        return new Backup(cluster.backUpLog(), model.createBackup(), listVersions(), scenario.listChunks());
+        return new Backup(
+                cluster.backUpLog(),
+                cluster.getCommittedCatalog(),
+                model.createBackup(),
+                listVersions(),
+                scenario.listChunks());
     }
 
     /** Until the decision, each request is refused or right. */
@@ -165,9 +170,12 @@ class RestoreModelTest {
         backup.versions.stream()
                 .filter(version -> !formerVersions.contains(version))
                 .forEach(retiredVersions::add);
-        if (!retiredVersions.isEmpty()) {
-            cluster.getTrace().expectLoggedError("differs from the original");
-        }
+        backup.catalog.requireDataset(DATASET).versions().stream()
+                .filter(version -> retiredVersions.contains(version.number()))
+                .flatMap(version -> IntStream.range(0, version.shardCount())
+                        .mapToObj(backup.catalog.getBuildKey(version.buildId())::getIndexName))
+                .forEach(name ->
+                        cluster.getTrace().expectLoggedError("index file " + name + " differs from the original"));
         List<SimulatedNode> lateWorkers = drawLateWorkers();
         lateWorkers.forEach(node -> node.getMachine().cutPower());
         switch (random.nextInt(0, 4)) {
@@ -253,14 +261,16 @@ class RestoreModelTest {
                         .allMatch(this::isStored));
     }
 
-    /** Returns nothing if the node refuses {@code request}. */
-    private <T> Optional<T> tryRequest(Function<ClusterApi, T> request) {
+    /** Returns nothing if the node refuses {@code request} because of the recovery, or with one of {@code otherCodes}. */
+    private <T> Optional<T> tryRequest(Function<ClusterApi, T> request, ErrorCode... otherCodes) {
         try {
             return Optional.of(client.callNode(cluster.getNode("coordinator-0"), request));
         } catch (ApiException error) {
-            assertThat(error.getCode())
-                    .as(error.getMessage())
-                    .isIn(ErrorCode.UNAVAILABLE, ErrorCode.RECOVERY_REQUIRED, ErrorCode.CONFLICT, ErrorCode.NOT_FOUND);
+            if (!List.of(otherCodes).contains(error.getCode())) {
+                assertThat(error.getCode())
+                        .as(error.getMessage())
+                        .isIn(ErrorCode.UNAVAILABLE, ErrorCode.RECOVERY_REQUIRED, ErrorCode.CONFLICT);
+            }
             return Optional.empty();
         }
     }
@@ -365,10 +375,12 @@ class RestoreModelTest {
     private void removeWorker(String name) {
         waitUntil("removal", () -> {
             String key = scenario.createKey();
-            tryRequest(api -> {
-                api.removeNode(name, true, key);
-                return true;
-            });
+            tryRequest(
+                    api -> {
+                        api.removeNode(name, true, key);
+                        return true;
+                    },
+                    ErrorCode.NOT_FOUND);
             return !cluster.getCommittedCatalog().members().containsKey(name);
         });
     }
@@ -395,5 +407,6 @@ class RestoreModelTest {
                 .toList();
     }
 
-    private record Backup(Runnable restoreLog, RestoreModel.Backup model, List<Long> versions, List<Chunk> chunks) {}
+    private record Backup(
+            Runnable restoreLog, Catalog catalog, RestoreModel.Backup model, List<Long> versions, List<Chunk> chunks) {}
 }

@@ -11,6 +11,7 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the shards and replicas of twelve workers, whose shards take seconds. */
 class SpeedPlacementTest {
@@ -35,15 +36,25 @@ class SpeedPlacementTest {
         });
     }
 
-    /** The worker becomes slow after the placement of the first night, so only its dispatcher can tell. */
     @Test
     void slowWorkerShedsReplicasAtOnceAndShardsInTheNextNight() {
+        checkShedding(4);
+    }
+
+    @Test
+    @ExpectedToFail("K750: a worker that is three times as slow keeps too many of its replicas or shards")
+    void workerWithAThirdOfTheSpeedShedsReplicasAndShards() {
+        checkShedding(3);
+    }
+
+    /** The worker becomes slow after the placement of the first night, so only its dispatcher can tell. */
+    private void checkShedding(int slowdownFactor) {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             cluster.addListener(new ClusterListener() {
                 @Override
                 public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
                     if (committed && command instanceof ShardLayout.SaveShardLayout) {
-                        setSlowdowns(4);
+                        setSlowdowns(slowdownFactor);
                     }
                 }
             });

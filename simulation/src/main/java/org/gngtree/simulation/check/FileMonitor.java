@@ -151,13 +151,15 @@ public final class FileMonitor implements ClusterListener {
         }
     }
 
-    /** Until a running worker adopts a restored catalog, it deletes the files that its own history no longer lists. */
+    /** Until a process from before a forced recovery adopts the restored catalog, it deletes the files that its own history no longer lists. */
     private boolean isFormerGarbage(SimulatedNode node, String fileName) {
         UUID clusterId = HistoryMarker.findClusterId(
                         node.getMachine().getDisk().getFiles().keySet())
                 .orElse(new UUID(0, 0));
         Catalog catalog = catalogsByCluster.get(clusterId);
-        return !clusterId.equals(cluster.getLogGroup().getClusterId())
+        UUID currentId = cluster.getLogGroup().getClusterId();
+        return !node.getClusterIdAtStart().equals(currentId)
+                && !clusterId.equals(currentId)
                 && catalog != null
                 && !catalog.blobs().containsKey(fileName);
     }

@@ -190,7 +190,7 @@ public final class SimulatedCluster {
             return;
         }
         SimulatedProcess process = machine.startProcess();
-        node.recordStart(getCommittedCatalog());
+        node.recordStart(getCommittedCatalog(), logGroup.getClusterId());
         ClusterIdentity identity = new ClusterIdentity(new UUID(0, 0));
         identity.setClusterId(
                 node.isWorker()

@@ -1,5 +1,6 @@
 package org.gngtree.simulation.cluster;
 
+import java.util.UUID;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Catalog;
@@ -13,6 +14,7 @@ public final class SimulatedNode {
     private final Machine machine;
     private @Nullable ClusterApi api;
     private Catalog catalogAtStart = Catalog.EMPTY;
+    private UUID clusterIdAtStart = new UUID(0, 0);
 
     SimulatedNode(NodeDescriptor descriptor, Machine machine) {
         this.descriptor = descriptor;
@@ -45,9 +47,15 @@ public final class SimulatedNode {
         return catalogAtStart;
     }
 
-    void recordStart(Catalog committedCatalog) {
+    /** Returns the cluster id that the log had when the current process started. */
+    public UUID getClusterIdAtStart() {
+        return clusterIdAtStart;
+    }
+
+    void recordStart(Catalog committedCatalog, UUID clusterId) {
         api = null;
         catalogAtStart = committedCatalog;
+        clusterIdAtStart = clusterId;
     }
 
     void setApi(ClusterApi newApi) {

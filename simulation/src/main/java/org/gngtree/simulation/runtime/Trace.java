@@ -3,7 +3,9 @@ package org.gngtree.simulation.runtime;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -17,7 +19,7 @@ public final class Trace {
     private final @Nullable Consumer<String> logSink;
     private final SortedMap<String, Long> counters = new TreeMap<>();
     private @Nullable Violation violation;
-    private @Nullable String expectedErrorText;
+    private final Set<String> expectedErrorTexts = new HashSet<>();
     private long hash;
     private long eventCount;
 
@@ -72,12 +74,12 @@ public final class Trace {
 
     /** Declares that the scenario provokes a logged error that contains {@code text}. */
     public void expectLoggedError(String text) {
-        expectedErrorText = text;
+        expectedErrorTexts.add(text);
     }
 
     /** Reports a violation unless the error is expected. */
     void reportLoggedError(String message) {
-        require(expectedErrorText != null && message.contains(expectedErrorText), "logged-error", () -> message);
+        require(expectedErrorTexts.stream().anyMatch(message::contains), "logged-error", () -> message);
     }
 
     /** Reports a violation of {@code check} unless {@code condition} holds. */
