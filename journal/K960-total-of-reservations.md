@@ -16,6 +16,18 @@ The order of the pools does not cover a wait for the total, since the waiter's o
 | One oversized reservation per node | A task needs several in turn, and would wait for itself |
 | Refuse at once | A build task would fail beside a request that ends a second later |
 
+**Cost.** Nested reservations that exhaust the total together now stall, and some are refused. Before, none was refused. An independent model reviewer measured this in simulated time,
+with 200 tasks, 32 at once, on two nodes with 1 GiB:
+
+| Largest reservation | Refused tasks | Duration |
+|---|---|---|
+| A quarter of its pool's limit | 0 | 0.2 s |
+| The limit | 24 | 540 s |
+| Twice the limit | 145 | 1,470 s |
+
+The last row is the workload of `MemoryBudgetTest.nestedReservationsAcrossNodesFinishAndReleaseEverything`, which timed out after this fix. Its heap went from 1 GiB to 64 MiB, where the total never applies, and that hid the cost.
+`NestedReservationTest` runs all three rows with 1 GiB. It accepts only `overloaded`, and requires that every task ends and releases everything.
+
 **Limits.** A heap below the supported 1 GiB counts as 1 GiB here, because the fixed buffers must fit the simulation's heaps of a few kilobytes. Some code still sets a reservation to a size that it has already allocated: messages up to 64 KiB,
 a decoded chunk or manifest that exceeds its estimate, and the catalog. The buffers of [K20](K20-builder-memory.md) lie in the last 1/16.
 

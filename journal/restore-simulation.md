@@ -37,3 +37,10 @@ three late workers make the leader wait, and fewer cannot hold all replicas of a
 replace such a latest version. 83 seeds of that version passed afterwards. The second version expects the error only if the lost history has retired a version of the backup.
 
 **The sleep** hid false alarms of the file monitor. The monitor now allows a worker that has not adopted the new cluster to delete what its own history no longer lists.
+
+**A review** by an independent model found four checks weaker than in the first version, and they were tightened:
+
+- `NOT_FOUND` is accepted only for the removal of a worker and for a query of a retired version.
+- A row that an edit may have changed counts in a dry run only for its possible persons.
+- The error of K360 is expected only for the index files of the retired versions.
+- The file monitor's exemption applies only to a process that was already running at the recovery.

@@ -106,3 +106,6 @@ With both, the first night failed on 1 of 19 seeds, but the second on 5.
 
 **That factor is wrong for the simulation,** which slows neither the disk nor the network with it, and gives each export a core of its own. The worker's throughput was 0.45 to 0.65 of the median on three of the failing seeds,
 and that of an equal worker fell to 0.59 by chance. The shares [deliberately](#what-failed) do not tell these apart after one night.
+
+An independent model reviewer judged the factor of four weaker than the first version. `workerWithAThirdOfTheSpeedShedsReplicasAndShards` keeps the factor of three as an expected failure of K750.
+It tries up to 20 seeds, because a single one would pass after most unrelated changes.

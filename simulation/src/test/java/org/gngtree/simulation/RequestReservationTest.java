@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.CandidatesRequest;
@@ -56,6 +57,9 @@ class RequestReservationTest {
     /** By method: the most bytes of pending large calls that a node had not reserved when it sent or received one. */
     private final Map<String, Long> maxUnreservedBytes = new TreeMap<>();
 
+    /** The most bytes in a node's request pools when it sent a call before the first large one. */
+    private long maxPreparationBytes;
+
     private final DeletionScenario scenario =
             new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
                 CountingTransport transport = new CountingTransport(runtime.transport());
@@ -94,6 +98,15 @@ class RequestReservationTest {
         });
     }
 
+    /** A request keeps its largest reservation, so the calls for shards would cover those for the unindexed rows. */
+    @Test
+    void copiesOfTheFilterOfAQueryWithoutShardsAreReserved() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("first.csv", 10, RequestReservationTest::createKey);
+            checkReservations(api -> api.runQuery(DATASET, QUERY.withIncludeUnindexed(true)), "tail.search");
+        });
+    }
+
     @Test
     void copiesOfTheFilterOfAScanAreReserved() {
         scenario.runWithVersion(
@@ -114,6 +127,12 @@ class RequestReservationTest {
             long importId = scenario.uploadFile("second.csv", firstId, 10, "person");
 
             checkReservations(api -> api.commitImport(importId, 10), "deletion.filter");
+
+            assertThat(maxPreparationBytes)
+                    .as("bytes reserved while the keys are collected")
+                    .isGreaterThan(2
+                            * (scenario.model.countRows() - firstId)
+                            * createKey(0).length());
         });
     }
 
@@ -213,6 +232,7 @@ class RequestReservationTest {
             scenario.cluster.getNetwork().delayCalls(_ -> true, method, CALL_DELAY);
         }
         maxUnreservedBytes.clear();
+        maxPreparationBytes = 0;
 
         scenario.client.callWithRetries("request", request);
 
@@ -240,6 +260,10 @@ class RequestReservationTest {
         @Override
         public CompletableFuture<byte[]> sendRequest(
                 String address, TrafficClass trafficClass, String method, byte[] request) {
+            if (maxUnreservedBytes.isEmpty() && request.length < MIN_LARGE_MESSAGE_BYTES) {
+                maxPreparationBytes =
+                        Math.max(maxPreparationBytes, sumReservedBytes(name -> name.endsWith("_requests")));
+            }
             return countCall(method, request.length, delegate.sendRequest(address, trafficClass, method, request));
         }
 
@@ -255,12 +279,17 @@ class RequestReservationTest {
             }
             int byteCount = messageBytes - MAX_OTHER_FIELD_BYTES;
             pendingBytes += byteCount;
-            long reservedBytes = budgets.getFirst().listUsage().stream()
-                    .filter(usage -> !usage.poolName().endsWith("_cache"))
-                    .mapToLong(MemoryBudget.Usage::reservedBytes)
-                    .sum();
+            long reservedBytes = sumReservedBytes(name -> !name.endsWith("_cache"));
             maxUnreservedBytes.merge(Rpc.removeDestination(method), pendingBytes - reservedBytes, Math::max);
             return call.whenComplete((_, _) -> pendingBytes -= byteCount);
+        }
+
+        private long sumReservedBytes(Predicate<String> poolNameFilter) {
+            return budgets.stream()
+                    .flatMap(budget -> budget.listUsage().stream())
+                    .filter(usage -> poolNameFilter.test(usage.poolName()))
+                    .mapToLong(MemoryBudget.Usage::reservedBytes)
+                    .sum();
         }
     }
 }

@@ -31,7 +31,6 @@ import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
-import org.gngtree.simulation.runtime.EventLoop;
 import org.gngtree.simulation.runtime.SimulationRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +68,7 @@ class RestoreModelTest {
     @MethodSource("listSeeds")
     void restoresNeitherLoseNorReviveRows(long seed) {
         scenario = new DeletionScenario(new ScriptedCluster(
-                        new EventLoop(seed, Boolean.getBoolean("gngtree.scripted.log") ? System.out::println : null),
+                        ScriptedCluster.createLoop(seed),
                         NodeFactory.PRODUCTION,
                         ScriptedCluster.createShape(3, 1),
                         DeletionModel.DIMENSION))

@@ -61,7 +61,12 @@ final class RowFileScenario {
     }
 
     RowFileScenario(int dimension, int workerCount) {
-        scripted = new ScriptedCluster(this::startNode, createShape(workerCount), dimension);
+        this(dimension, workerCount, ScriptedCluster.SEED);
+    }
+
+    RowFileScenario(int dimension, int workerCount, long seed) {
+        scripted = new ScriptedCluster(
+                ScriptedCluster.createLoop(seed), this::startNode, createShape(workerCount), dimension);
         cluster = scripted.cluster;
         cluster.addListener(new ClusterListener() {
             @Override

@@ -28,6 +28,8 @@ import org.gngtree.simulation.workload.QueryClient;
 
 /** Three coordinators, five workers and one dataset, for scenarios that do not depend on which faults a seed draws. */
 final class ScriptedCluster {
+    static final long SEED = Long.getLong("gngtree.scripted.seed", 1);
+
     final SimulatedCluster cluster;
     final Client client;
     final Convergence convergence;
@@ -56,13 +58,7 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(NodeFactory nodeFactory, ClusterShape shape, int dimension) {
-        this(
-                new EventLoop(
-                        Long.getLong("gngtree.scripted.seed", 1),
-                        Boolean.getBoolean("gngtree.scripted.log") ? System.out::println : null),
-                nodeFactory,
-                shape,
-                dimension);
+        this(createLoop(SEED), nodeFactory, shape, dimension);
     }
 
     ScriptedCluster(EventLoop loop, NodeFactory nodeFactory, ClusterShape shape, int dimension) {
@@ -149,6 +145,10 @@ final class ScriptedCluster {
             buildHistory.checkOutcome(statuses);
             dataset.checkOutcome(new DatasetClient(cluster, dataset).getStatus(), statuses);
         });
+    }
+
+    static EventLoop createLoop(long seed) {
+        return new EventLoop(seed, Boolean.getBoolean("gngtree.scripted.log") ? System.out::println : null);
     }
 
     /** Runs {@code scenario} once all nodes are ready, without the final checks of the dataset's history. */

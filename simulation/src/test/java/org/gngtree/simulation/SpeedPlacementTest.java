@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.ShardLayout;
@@ -19,11 +20,12 @@ class SpeedPlacementTest {
     private static final int USUAL_SLOWDOWN = 400;
     private static final String SLOW_WORKER = "worker-3";
 
-    private final RowFileScenario scenario = new RowFileScenario(128, WORKER_COUNT);
-    private final SimulatedCluster cluster = scenario.scripted.cluster;
+    private RowFileScenario scenario;
+    private SimulatedCluster cluster;
 
     @Test
     void equalWorkersBuildTheirOwnShards() {
+        createScenario(ScriptedCluster.SEED);
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             setSlowdowns(1);
 
@@ -38,17 +40,19 @@ class SpeedPlacementTest {
 
     @Test
     void slowWorkerShedsReplicasAtOnceAndShardsInTheNextNight() {
-        checkShedding(4);
+        checkShedding(4, ScriptedCluster.SEED);
     }
 
+    /** About one seed in three fails, and the first failure ends the test. */
     @Test
     @ExpectedToFail("K750: a worker that is three times as slow keeps too many of its replicas or shards")
     void workerWithAThirdOfTheSpeedShedsReplicasAndShards() {
-        checkShedding(3);
+        LongStream.range(0, 20).forEach(offset -> checkShedding(3, ScriptedCluster.SEED + offset));
     }
 
     /** The worker becomes slow after the placement of the first night, so only its dispatcher can tell. */
-    private void checkShedding(int slowdownFactor) {
+    private void checkShedding(int slowdownFactor, long seed) {
+        createScenario(seed);
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             cluster.addListener(new ClusterListener() {
                 @Override
@@ -67,6 +71,11 @@ class SpeedPlacementTest {
             assertThat(countStandbyReplicas()).isLessThan(meanShardCount / 2);
             assertThat(listPlannedBuilders()).filteredOn(SLOW_WORKER::equals).hasSizeLessThan(meanShardCount * 3 / 4);
         });
+    }
+
+    private void createScenario(long seed) {
+        scenario = new RowFileScenario(128, WORKER_COUNT, seed);
+        cluster = scenario.scripted.cluster;
     }
 
     /** The work of {@link #SLOW_WORKER} takes {@code factor} times as long as that of the others. */
