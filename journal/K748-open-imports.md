@@ -28,3 +28,6 @@ The manual's 2.5 GiB per million files was too little from the second million on
 **What remains.** Records of refused requests, builds and tokens are not refused, although the first two count. Each refusal stays for seven days, and takes a few hundred bytes.
 
 **Tests.** `RequestReservationTest.importsAreRefusedBeforeTheirFileNamesExceedTheHeap` and `chunksAreRefusedBeforeTheirFileNamesExceedTheHeapAndAcceptedAfterAnAbort`.
+
+**A regression of this fix.** It made `callLeader` pass on `overloaded`, which states that the request had no effect, even after an attempt with an unknown outcome. An independent model tester (core) found that by reading.
+A later attempt's refusal is now `unavailable`. The test is `LeaderCallTest`.

@@ -305,6 +305,10 @@ public final class CatalogClient {
                     replacementNotice.complete(error.getMessage());
                     throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
                 }
+                if (error.getCode() == ErrorCode.OVERLOADED && attemptCount > 1) {
+                    // That code would state that no attempt has had an effect.
+                    throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error);
+                }
                 if (!error.getCode().isRetryable() || error.getCode() == ErrorCode.OVERLOADED) {
                     throw error;
                 }

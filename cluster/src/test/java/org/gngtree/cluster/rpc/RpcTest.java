@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,20 +52,5 @@ class RpcTest {
                 .isInstanceOfSatisfying(
                         ApiException.class,
                         error -> assertThat(Rpc.isUnreachable(error)).isFalse());
-    }
-
-    private static final class LoopbackTransport implements Transport {
-        private final CompletableFuture<Handler> handler = new CompletableFuture<>();
-
-        @Override
-        public CompletableFuture<byte[]> sendRequest(
-                String address, TrafficClass trafficClass, String method, byte[] request) {
-            return handler.thenCompose(target -> target.handleRequest(method, request));
-        }
-
-        @Override
-        public void startListening(Handler newHandler) {
-            handler.complete(newHandler);
-        }
     }
 }
