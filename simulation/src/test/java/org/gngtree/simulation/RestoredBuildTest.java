@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.FeatureLevels;
@@ -42,6 +44,38 @@ class RestoredBuildTest {
     @Test
     void runningBuildCommitsUnderOtherFileNames() {
         scenario.scripted.runUnchecked(() -> checkCommit(repeatBuild(BuildState.RUNNING)));
+    }
+
+    @Test
+    void plannedBuildStartsOverWithoutItsCodebookFiles() {
+        scenario.runWithVersion(() -> {
+            scenario.buildVersion();
+            long buildId = client.callNode(
+                            cluster.getNode("worker-0"),
+                            api -> api.submitBuild(DeletionScenario.DATASET, new BuildRequest(1L, null, 16), null))
+                    .id();
+            while (!cluster.getCommittedCatalog().shardLayouts().containsKey(buildId)) {
+                client.sleep(Duration.ofMillis(1));
+            }
+            Catalog saved = cluster.getCommittedCatalog();
+            assertThat(saved.requireBuild(buildId).version()).isNull();
+            assertThat(saved.blobs().keySet()).anyMatch(BlobKind.CODEBOOKS::matchesName);
+            Runnable restoreLog = cluster.backUpLog();
+            waitForState(buildId, BuildState.COMMITTED);
+            Stream.concat(saved.blobs().keySet().stream(), cluster.getCommittedCatalog().blobs().keySet().stream())
+                    .filter(name -> BlobKind.CODEBOOKS.matchesName(name) || BlobKind.INDEX.matchesName(name))
+                    .forEach(scenario::destroyFile);
+            scenario.forceRecovery(restoreLog, List.of());
+
+            BuildStatus build = scenario.scripted.builds.awaitBuild(buildId);
+            assertThat(build.state()).isEqualTo(BuildState.COMMITTED);
+            assertThat(cluster.getCommittedCatalog().getBuildKey(buildId)).isNotEqualTo(saved.getBuildKey(buildId));
+            scenario.model.checkDigest(build);
+            assertThat(client.callWithRetries(
+                                    "verify", api -> api.verifyVersion(DeletionScenario.DATASET, build.version()))
+                            .problems())
+                    .isEmpty();
+        });
     }
 
     @Test

@@ -162,7 +162,7 @@ public final class BuildQueue {
         });
     }
 
-    /** Gives up the file names that a lost history may have used. No command of feature level 1 changes those of a running build. */
+    /** Gives up the file names that a lost history may have used. No command of feature level 1 changes those of a running build, so there one with a layout, which determines their contents, continues. */
     private void restartAfterRecovery(long buildId) {
         Catalog catalog = leadership.getRecoveredCatalog();
         Build build = catalog.requireBuild(buildId);
@@ -171,7 +171,7 @@ public final class BuildQueue {
         }
         if (catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
             leadership.commitCommand(new BuildCommands.RequeueBuild(buildId));
-        } else {
+        } else if (!catalog.shardLayouts().containsKey(buildId)) {
             long successorId = leadership.commitCommand(BuildCommands.SubmitBuild.fromBuild(build));
             failBuild(buildId, "a forced recovery has interrupted it; build " + successorId + " replaces it");
         }

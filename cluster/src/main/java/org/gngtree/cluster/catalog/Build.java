@@ -96,6 +96,11 @@ public record Build(
                 sources);
     }
 
+    /** A build of a release before 0.5.0 has neither a layout nor codebook files, and needs no restart. */
+    boolean canRestart() {
+        return state == BuildState.RUNNING && version == null && featureLevel != null;
+    }
+
     /** Keeps the progress, which never goes backwards. */
     Build withoutStart() {
         return new Build(

@@ -153,13 +153,14 @@ public final class BuildCommands {
         }
     }
 
-    /** Queues a running build without a {@link ShardLayout} again, so that {@link StartBuild} gives it another {@link BuildKey}. */
+    /** Queues an unpublished build again without its {@link ShardLayout}, so that {@link StartBuild} gives it another {@link BuildKey}. */
     @SinceLevel(FeatureLevels.LEVEL_2)
     public record RequeueBuild(long buildId) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Build build = editor.getBase().requireBuild(buildId);
-            if (editor.getBase().awaitsShardLayout(build)) {
+            if (build.canRestart()) {
+                editor.removeShardLayout(buildId);
                 editor.putBuild(build.withoutStart());
             }
             return 0;

@@ -271,19 +271,11 @@ public record Catalog(
                 | 1;
     }
 
-    /** Returns whether a lost history may have stored other shards under the file names of {@code build}. */
+    /** Returns whether a lost history may have stored other shards under the file names of {@code build}, or deleted its codebook files. */
     public boolean sharesKeyWithLostHistory(Build build) {
         return predatesRecovery(build.id())
-                && awaitsShardLayout(build)
+                && build.canRestart()
                 && !Objects.equals(build.contentHash(), computeContentHash(build.id(), build.subtreeRowLimit()));
-    }
-
-    /** Returns whether the file names of {@code build} are fixed, but not their contents. A build of a release before 0.5.0 has no layout. */
-    boolean awaitsShardLayout(Build build) {
-        return build.state() == BuildState.RUNNING
-                && build.version() == null
-                && build.featureLevel() != null
-                && !shardLayouts.containsKey(build.id());
     }
 
     private boolean predatesRecovery(long buildId) {

@@ -44,14 +44,13 @@ public record CatalogBackup(byte[] snapshot, Epoch epoch) {
 
     /** Applies {@link BuildCommands.RequeueBuild} where it has an effect, since the leader cannot propose it at feature level 1. */
     private static Optional<Catalog> requeueBuilds(Catalog catalog) {
-        List<Build> builds = catalog.builds().values().stream()
-                .filter(catalog::awaitsShardLayout)
-                .toList();
+        List<Build> builds =
+                catalog.builds().values().stream().filter(Build::canRestart).toList();
         if (builds.isEmpty()) {
             return Optional.empty();
         }
         CatalogEditor editor = new CatalogEditor(catalog, 0, true);
-        builds.forEach(build -> editor.putBuild(build.withoutStart()));
+        builds.forEach(build -> new BuildCommands.RequeueBuild(build.id()).applyTo(editor));
         return Optional.of(editor.toCatalog(
                 LogEntry.extendHistoryHash(catalog.historyHash(), MAGIC),
                 catalog.findPosition().leaderId()));

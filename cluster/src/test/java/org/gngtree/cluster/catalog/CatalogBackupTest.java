@@ -14,7 +14,7 @@ class CatalogBackupTest {
     private final CatalogFixture fixture = new CatalogFixture();
 
     @Test
-    void restoreQueuesARunningBuildAgainUnlessItHasALayout() throws IOException {
+    void restoreQueuesARunningBuildAgainWithoutItsLayout() throws IOException {
         fixture.importFiles(false, "a.csv");
         long buildId = fixture.submitBuild();
         fixture.applyCommand(new BuildCommands.StartBuild(
@@ -26,7 +26,8 @@ class CatalogBackupTest {
         assertThat(restored.findEpoch()).isEqualTo(fixture.getCatalog().findEpoch());
 
         fixture.applyCommand(new ShardLayout.SaveShardLayout(buildId, new ShardLayout("", List.of(), null), List.of()));
-        assertThat(restoreCatalog().getBuildKey(buildId)).isEqualTo(new BuildKey(buildId, 5));
+        assertThat(restoreCatalog().requireBuild(buildId).contentHash()).isNull();
+        assertThat(restoreCatalog().shardLayouts()).isEmpty();
     }
 
     private Catalog restoreCatalog() throws IOException {
