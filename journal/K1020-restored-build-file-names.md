@@ -36,6 +36,7 @@ which follows the live workers and their speeds. The restored catalog had the bu
 
 **The first fix** let every build with a layout continue. An independent model tester (fixes) restored such a backup after two more builds had retired the build's codebook files and the version
 that they come from. The build failed, and no automatic one followed. It now starts over too. By the code, a forced recovery at level 1 can still meet that.
+Seed 4 of its test then showed a status going back from `running` to `queued`, so a requeued build is reported as running.
 
 **Cost.** A restarted build loses its checkpoint and its layout, and passes the check of disk space again. The row files of the lost run can stay as orphaned files until they are purged.
 

@@ -101,10 +101,11 @@ public record Build(
         return state == BuildState.RUNNING && version == null && featureLevel != null;
     }
 
-    /** Keeps the progress, which never goes backwards. */
+    /** Keeps the progress, which never goes backwards. Its phase makes {@link #toStatus} report the build as running. */
     Build withoutStart() {
+        Progress started = progress.advanceTo(new Progress(0, BuildPhase.SCAN.getName(), null, Map.of()));
         return new Build(
-                id, specification, BuildState.QUEUED, 0, null, null, null, null, progress, null, null, null, null);
+                id, specification, BuildState.QUEUED, 0, null, null, null, null, started, null, null, null, null);
     }
 
     Build withProgress(Progress newProgress) {
@@ -200,6 +201,7 @@ public record Build(
     /** Returns the public view of this build. */
     public BuildStatus toStatus() {
         Version committed = state == BuildState.COMMITTED ? version : null;
+        boolean isRequeued = state == BuildState.QUEUED && !progress.phase().equals(BuildPhase.QUEUED.getName());
         Map<String, Long> bytes = outcome == null ? null : outcome.networkBytes();
         RowCounts rowCounts = outcome == null ? null : outcome.rowCounts();
         return new BuildStatus(
@@ -210,7 +212,7 @@ public record Build(
                 specification.rowCount(),
                 specification.revision(),
                 Instant.ofEpochMilli(specification.submitEpochMillis()),
-                state,
+                isRequeued ? BuildState.RUNNING : state,
                 progress.fraction(),
                 progress.phase(),
                 progress.waitingReason() != null ? progress.waitingReason() : progress.delayReason(),
