@@ -69,3 +69,8 @@ The product is right to count a disk as [hung](disk-failures.md) while an operat
 
 Seed 4 of `DeletionFaultTest` failed its guard against an idle run at `2f149cfd`. Its log shows three to four paused workers and one or two missing coordinators for nearly the whole four minutes, so all 19 queries rightly failed.
 The faults and the load now continue for a second period if the first had no answer. The guard and all other checks are unchanged.
+
+## A file that no worker has confirmed yet
+
+`RollingUpgradeTest.allowsNoOtherStopFromTheMomentThatANodeEnds` cut a worker's power just after a commit. At `2f149cfd`, only one zone had then confirmed nine of the new files, so the status rightly listed a further obstacle.
+The test now first waits for the storage to converge, like its neighbour. Its assertions are unchanged.

@@ -103,6 +103,8 @@ class RollingUpgradeTest {
         createCluster(1, 3);
         scripted.runUnchecked(() -> {
             buildFirstVersion();
+            // A new file is an obstacle from its first confirmed replica until its second.
+            scripted.convergence.awaitStorage();
             ZONES.forEach(this::awaitZone);
             assertThat(getStatus().nodes()).allMatch(node -> node.ready() && node.canStop());
 
