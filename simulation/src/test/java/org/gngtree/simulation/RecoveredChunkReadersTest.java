@@ -3,9 +3,14 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Function;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.node.ClusterNode;
@@ -90,12 +95,26 @@ class RecoveredChunkReadersTest {
         scenario.recoverDeletions(true);
 
         assertThat(scenario.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        // The build can commit before the column file is recovered.
+        QueryRequest query = DeletionScenario.createPersonQuery("corrected");
+        for (QueryRequest request : List.of(query, query.withIncludeUnindexed(true))) {
+            checkAnswerOrRefusal(request, api -> api.runQuery(DeletionScenario.DATASET, request));
+            checkAnswerOrRefusal(request, api -> api.runScan(DeletionScenario.DATASET, request));
+        }
         waitForReplacement(corrected);
         assertThat(cluster.getCommittedCatalog()
                         .requireDataset(DeletionScenario.DATASET)
                         .versions())
                 .anyMatch(version -> version.buildId() == buildId);
         scenario.checkPersons("corrected");
+    }
+
+    private void checkAnswerOrRefusal(QueryRequest request, Function<ClusterApi, Answer> call) {
+        try {
+            scenario.checkAnswer(request, scenario.client.callNode(scenario.client.drawNode(), call));
+        } catch (ApiException error) {
+            assertThat(error.getCode().isRetryable()).as(error.getMessage()).isTrue();
+        }
     }
 
     private void waitForReplacement(Chunk chunk) {
