@@ -74,3 +74,5 @@ The faults and the load now continue for a second period if the first had no ans
 
 `RollingUpgradeTest.allowsNoOtherStopFromTheMomentThatANodeEnds` cut a worker's power just after a commit. At `2f149cfd`, only one zone had then confirmed nine of the new files, so the status rightly listed a further obstacle.
 The test now first waits for the storage to converge, like its neighbour. Its assertions are unchanged.
+
+A lead from its independent check, by reading: the status ignores a new file until its first confirmation. Where at most one worker is outside the largest zone, such a file can lie in one zone, whose stop is then permitted.
