@@ -569,6 +569,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K1015](K1015-purge-before-recovery.md): after a restore, a purge or a build overtook the recovery of merged files
 - [K1016](K1016-concentrated-substitutes.md): a builder's shards had few substitutes, so two dead workers collapsed the queries
 - [K1017](K1017-late-reply-ends-candidate-list.md): the late reply of a paused worker failed a whole candidate list
+- [K1018](K1018-wait-for-a-reused-process-id.md): two process tests waited for ever for a process that had ended
 - [K1020](K1020-restored-build-file-names.md): a build that a restore repeated committed a corrupt version
 - [K1021](K1021-correction-of-a-later-attribute.md): a decision dropped the correction of an attribute that the backup lacked
 - [K1022](K1022-recovery-ends-current-readers.md): the recovery of a chunk ended builds and versions that had its corrections

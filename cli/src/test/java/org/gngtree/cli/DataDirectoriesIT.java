@@ -29,8 +29,10 @@ class DataDirectoriesIT {
     Path root;
 
     @AfterEach
-    void stopNodes() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    void stopNodes() throws InterruptedException {
+        for (Process process : processes) {
+            process.destroyForcibly().waitFor();
+        }
     }
 
     @Test

@@ -68,8 +68,10 @@ class ErasureLimitsIT {
     }
 
     @AfterAll
-    static void stopNodes() {
-        PROCESSES.forEach(process -> process.destroyForcibly().onExit().join());
+    static void stopNodes() throws InterruptedException {
+        for (Process process : PROCESSES) {
+            process.destroyForcibly().waitFor();
+        }
     }
 
     @Test
