@@ -144,7 +144,15 @@ public final class NodeProcess {
                 node.process = null;
             }
         }
-        processes.forEach(killed -> killed.onExit().join());
+        try {
+            for (Process killed : processes) {
+                // For a process that ended long ago, onExit() waits for whichever process has its id by now.
+                killed.waitFor();
+            }
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while waiting for killed processes", interruption);
+        }
     }
 
     public void killProcess() {
