@@ -162,6 +162,26 @@ class NodeRemovalTest {
         });
     }
 
+    /** The simulated log refuses to add a voter that it has removed. */
+    @Test
+    void failedAdditionOfAVoterReportsTheErrorOfTheLeader() {
+        scripted.runUnchecked(() -> {
+            String leader = scripted.client
+                    .callWithRetries("status", api -> api.getClusterStatus())
+                    .leader();
+            String follower = leader.equals("coordinator-0") ? "coordinator-1" : "coordinator-0";
+            scripted.cluster.getLogGroup().removeMember(follower);
+
+            for (SimulatedNode node : scripted.cluster.listNodes(SimulatedNode::isWorker)) {
+                assertThatThrownBy(() -> scripted.client.callNode(node, api -> {
+                            api.addNode(follower, null);
+                            return true;
+                        }))
+                        .hasMessage(follower + " is not a voter yet: the log model adds no voters");
+            }
+        });
+    }
+
     private static NodeFactory createFactory(BiConsumer<String, ClusterNode> actionBeforeStart) {
         return (descriptor, settings, runtime, log) -> {
             ClusterNode node = new ClusterNode(descriptor, settings, runtime, log);

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.membership;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -294,6 +295,7 @@ public final class CatalogClient {
         ApiException recoveryError = null;
         LeaderReply knownReply = lastLeaderReply;
         boolean hasFollowedReply = false;
+        Map<String, ApiException> leaderErrors = new HashMap<>();
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 R reply = rpc.callAddress(address, method, createRequest(body));
@@ -313,8 +315,11 @@ public final class CatalogClient {
                     throw error;
                 }
                 recoveryError = error.getCode() == ErrorCode.RECOVERY_REQUIRED ? error : recoveryError;
-                // One slow attempt can exceed the timeout, although a concurrent call has found the leader meanwhile.
                 LeaderReply latestReply = lastLeaderReply;
+                if (latestReply != null && latestReply.address.equals(address)) {
+                    leaderErrors.put(address, error);
+                }
+                // One slow attempt can exceed the timeout, although a concurrent call has found the leader meanwhile.
                 if (!hasFollowedReply
                         && latestReply != null
                         && !latestReply.equals(knownReply)
@@ -331,7 +336,7 @@ public final class CatalogClient {
                     throw recoveryError;
                 }
                 if (hasTimedOut) {
-                    throw new ApiException(ErrorCode.UNAVAILABLE, describeMissingLeader(error));
+                    throw new ApiException(ErrorCode.UNAVAILABLE, describeFailedSearch(error, leaderErrors));
                 }
                 if (attemptCount % addresses.size() == 0) {
                     tasks.sleep(RETRY_DELAY);
@@ -381,11 +386,19 @@ public final class CatalogClient {
         }
     }
 
-    /** {@code lastError} may come from any coordinator, so it rarely has the reason for which a leader refuses commands. */
-    private String describeMissingLeader(ApiException lastError) {
+    /**
+     * {@code lastError} may come from any coordinator, so it rarely has the reason for which a leader refuses a call. {@code leaderErrors} has the
+     * last error of each address that was the leader's at the time.
+     */
+    private String describeFailedSearch(ApiException lastError, Map<String, ApiException> leaderErrors) {
         String reason = unconfirmedReason;
-        return reason != null && hasLeaderContact(LEADER_SEARCH_TIMEOUT)
-                ? reason
+        if (reason != null && hasLeaderContact(LEADER_SEARCH_TIMEOUT)) {
+            return reason;
+        }
+        LeaderReply reply = lastLeaderReply;
+        ApiException leaderError = reply == null ? null : leaderErrors.get(reply.address);
+        return leaderError != null && hasLeaderContact(Heartbeat.MIN_INTERVAL)
+                ? String.valueOf(leaderError.getMessage())
                 : "no leader is available: " + lastError.getMessage();
     }
 

@@ -3,6 +3,7 @@ package org.gngtree.cluster.membership;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -254,8 +255,13 @@ public final class Leadership {
     }
 
     public boolean addVoter(String name) {
+        String prefix = name + " is not a voter yet: ";
         return Tasks.runWithPermit(
-                voterChangePermit, () -> awaitLog(log.addMember(name).thenApply(_ -> true)));
+                voterChangePermit,
+                () -> awaitLog(
+                        log.addMember(name).thenApply(_ -> true),
+                        prefix + "the change of the voters is still running",
+                        prefix));
     }
 
     /**
@@ -416,13 +422,20 @@ public final class Leadership {
     }
 
     private <T> T awaitLog(CompletableFuture<T> future) {
+        return awaitLog(future, "a majority of the coordinators did not respond", "the leader lost its majority: ");
+    }
+
+    private <T> T awaitLog(CompletableFuture<T> future, String timeoutMessage, String errorPrefix) {
         if (!node.tasks().awaitDone(future, log.getCommitTimeout())) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "a majority of the coordinators did not respond");
+            throw new ApiException(ErrorCode.UNAVAILABLE, timeoutMessage);
         }
         try {
             return future.join();
         } catch (CompletionException | CancellationException error) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "the leader lost its majority: " + error.getMessage());
+            Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    errorPrefix + Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
         }
     }
 }

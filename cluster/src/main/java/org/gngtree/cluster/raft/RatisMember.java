@@ -315,7 +315,7 @@ final class RatisMember implements Closeable {
         if (message.state().term() > leaderTerm) {
             return submitRequest(() -> {
                 gate.raiseTerm(message.state().term());
-                return CompletableFuture.completedFuture(null);
+                throw new IOException(message.sender().name() + " has a higher term, which requires an election");
             });
         }
         RaftPeer peer = RatisSettings.createPeer(message.sender());

@@ -43,6 +43,32 @@ class SoleVoterTest {
         }
     }
 
+    @Test
+    void additionSucceedsOnlyOnceAMemberWithAHigherTermIsAVoter(@TempDir Path root) throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
+            group.startGroup(1);
+            group.stopMembers(0);
+            group.addMember();
+            try (RatisMember voter = group.startUnsupervisedMember(0);
+                    RatisMember follower = group.startUnsupervisedMember(1)) {
+                voter.getGate().setOpen(true);
+                follower.getGate().setOpen(true);
+                LoopbackGroup.awaitLeaderAmong(List.of(voter));
+                follower.getGate().raiseTerm(voter.getState().term() + 2);
+                assertThat(follower.getState().term())
+                        .isGreaterThan(voter.getState().term());
+
+                LoopbackGroup.waitUntil(
+                        "the addition succeeds",
+                        () -> voter.addMember("coordinator-1", Optional.of(createPoll(group, follower)))
+                                .handle((_, error) -> error == null)
+                                .join());
+
+                assertThat(voter.getState().voters()).containsExactlyInAnyOrder("coordinator-0", "coordinator-1");
+            }
+        }
+    }
+
     /** The leader sends a heartbeat only after it has had nothing else to send. */
     private static void awaitHeartbeat(RatisMember leader) {
         FollowerInfo follower = GatedRpc.fromDivision(leader.getDivision())
