@@ -14,6 +14,11 @@ Refusing only the idempotency key of the aborted import would work at level 1, b
 
 **Test.** `FileStateTest.fileOfAnImportThatADeletionHasAbortedIsRefused`.
 
+## A deleted dataset
+
+The record outlived `dataset delete`: the first import into a namesake passed, and a later one with that file was refused for an edit of the deleted dataset. A model found this by reading.
+The deletion now clears the records, as it forgets all other edits of files. The test is `FileStateTest.refusalAfterAnAbortEndsWithItsDataset`, which failed before.
+
 ## An import that can never commit
 
 The same tester found that an abandoned import with another type for the filter's attribute made every such edit fail with status 500. The edit now skips an import whose schema contradicts the dataset's.

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.ChunkColumns;
-import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.CommitRequest;
 import org.gngtree.api.DatasetSchema;
@@ -22,8 +21,6 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.MatchedFile;
 import org.gngtree.api.UpdateRequest;
 import org.gngtree.cluster.catalog.Chunk;
-import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,14 +34,9 @@ class FileStateTest {
     private static final int CHUNK_ROW_COUNT = 5;
     private static final int FILE_ROW_COUNT = FILE_CHUNK_COUNT * CHUNK_ROW_COUNT;
 
-    private FeatureLevels installedLevels = FeatureLevels.SUPPORTED;
-    private final DeletionScenario scenario = new DeletionScenario(
-                    new ScriptedCluster((descriptor, settings, runtime, log) -> {
-                        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, installedLevels);
-                        node.start();
-                        return node.getApi();
-                    }))
-            .setChunkRowCount(CHUNK_ROW_COUNT);
+    private final UpgradableCluster upgradable = new UpgradableCluster();
+    private final DeletionScenario scenario =
+            new DeletionScenario(upgradable.scripted).setChunkRowCount(CHUNK_ROW_COUNT);
     private final Client client = scenario.client;
 
     @ParameterizedTest(name = "edited before the merge: {0}")
@@ -108,7 +100,7 @@ class FileStateTest {
     @Test
     @ExpectedToFail("K836: at feature level 1, an erasure forgets the path of a file without rows")
     void pathOfAnErasedFileStaysHeldAtFeatureLevel1() {
-        installedLevels = new FeatureLevels(1, 1);
+        upgradable.installLevel1();
         pathOfAnErasedFileStaysHeld(3);
     }
 
@@ -144,7 +136,7 @@ class FileStateTest {
     @Test
     @ExpectedToFail("K602: at feature level 1, a deletion misses a removed file that no version has")
     void deletionReachesARemovedFileWithoutAVersionAtFeatureLevel1() {
-        installedLevels = new FeatureLevels(1, 1);
+        upgradable.installLevel1();
         deletionReachesARemovedFileWithoutAVersion();
     }
 
@@ -188,8 +180,23 @@ class FileStateTest {
     @Test
     @ExpectedToFail("K1014: at feature level 1, an aborted import does not keep the contents of its edited files")
     void fileOfAnImportThatADeletionHasAbortedIsRefusedAtFeatureLevel1() {
-        installedLevels = new FeatureLevels(1, 1);
+        upgradable.installLevel1();
         fileOfAnImportThatADeletionHasAbortedIsRefused();
+    }
+
+    @Test
+    void refusalAfterAnAbortEndsWithItsDataset() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles(0, 3);
+            scenario.addRows(1, _ -> "p1");
+            scenario.uploadFile("retake.csv", 3 * FILE_ROW_COUNT, 1, null);
+            scenario.deletePersons("p1");
+            client.runWithRetries("delete", api -> api.deleteDataset(DATASET, "delete"));
+            scenario.sendFile("first.csv", 0, 1);
+
+            assertThat(scenario.sendFile("retake.csv", 3 * FILE_ROW_COUNT, 1).rowCount())
+                    .isEqualTo(2 * CHUNK_ROW_COUNT);
+        });
     }
 
     @Test
@@ -232,7 +239,7 @@ class FileStateTest {
 
     @Test
     void correctionAtFeatureLevel1IsProtectedBeforeAndAfterTheUpgrade() {
-        installedLevels = new FeatureLevels(1, 1);
+        upgradable.installLevel1();
         scenario.scripted.runUnchecked(() -> {
             importFiles(0, FILE_COUNT);
             awaitCompaction();
@@ -241,7 +248,7 @@ class FileStateTest {
             assertThatThrownBy(() -> replaceFile("p1.csv")).hasMessageContaining("--replace could restore");
             assertThatThrownBy(() -> scenario.removeFile(2)).hasMessageContaining("finalize-upgrade");
 
-            upgradeCluster();
+            upgradable.upgradeCluster();
             scenario.removeFile(2);
 
             assertThat(repeatFile(1).rowCount()).isEqualTo((FILE_COUNT - 1) * FILE_ROW_COUNT);
@@ -265,13 +272,13 @@ class FileStateTest {
 
     @Test
     void deletionThatIsRepeatedAfterTheUpgradeSparesLaterRows() {
-        installedLevels = new FeatureLevels(1, 1);
+        upgradable.installLevel1();
         scenario.scripted.runUnchecked(() -> {
             importFiles(0, 2);
             DeletionRequest request = new DeletionRequest(DeletionScenario.selectPersons("p1"), null);
             Deletion first = client.callWithRetries("delete", api -> api.submitDeletion(DATASET, request, "key"));
             scenario.recordDeletion(first, "p1");
-            upgradeCluster();
+            upgradable.upgradeCluster();
             scenario.importFile("later.csv", 1, _ -> "p1");
 
             assertThat(client.callWithRetries("delete", api -> api.submitDeletion(DATASET, request, "key"))
@@ -279,21 +286,6 @@ class FileStateTest {
                     .isEqualTo(first.revision());
             assertThat(scenario.getStatus().rowCount()).isEqualTo(FILE_ROW_COUNT + CHUNK_ROW_COUNT);
         });
-    }
-
-    private void upgradeCluster() {
-        installedLevels = FeatureLevels.SUPPORTED;
-        scenario.cluster.getNodes().forEach(node -> {
-            node.getMachine().cutPower();
-            scenario.cluster.startNode(node);
-        });
-        scenario.scripted.convergence.waitUntilResolved(
-                "registration",
-                () -> client.callWithRetries("status", ClusterApi::getUpgradeStatus).nodes().stream()
-                                .allMatch(node -> node.maxFeatureLevel() > 1)
-                        ? null
-                        : "pending");
-        client.callWithRetries("finalize", api -> api.finalizeUpgrade("finalize"));
     }
 
     private DatasetStatus commitImport(long importId, List<Long> skippedFileIds) {

@@ -361,6 +361,10 @@ public final class CatalogEditor {
         dataset.input().supersededFiles().forEach(superseded -> removeFileBlobs(superseded.file()));
         dataset.versions().forEach(this::removeVersionBlobs);
         dataset.input().edits().edits().forEach(edit -> removeBlob(edit.fileName()));
+        base.imports().values().stream()
+                .filter(source -> source.dataset().equals(dataset.name())
+                        && !source.listEditedContents().isEmpty())
+                .forEach(source -> putImport(source.closeAsAborted(source.abortReason())));
     }
 
     /** Stores {@code blob} without the replicas on nodes that are not members. A new one may raise {@link Catalog#minReplicaCount}. */
