@@ -6,11 +6,20 @@
 
 **Cause.** Another column digest counted as evidence of a correction, but the digest depends on the columns with which a file is read.
 
-**Fix.** A commit that adds a column records the last file id before it. A file up to that id accepts no corrected version. The state `removed_after_correction` needs feature level 2, and so does this record.
-A digest for each prefix of the schema would be exact, but costs up to 32 digests per row.
+**First fix.** A commit that added a column recorded the last file id before it, and a file up to that id accepted no corrected version. That took a missing record for evidence of equal columns.
+It missed a column that was added before `finalize-upgrade` or an export. It also missed a file or a copy that was read with only some of the schema's columns, which needs no schema change at all. The simulation showed all four cases.
 
-**Cost.** After a new attribute, the corrected version of an earlier file needs `--allow-duplicates`, which the refusal names.
+**Fix.** Acceptance now needs a record. `FileColumnKeys` has the columns of the latest imported files, and the id from which all files were read with exactly those. The removed file must be among them, and its copy must have the same columns.
+Anything else is refused. The state `removed_after_correction` needs feature level 2, and so does this record.
 
-**Remainder**, by the code. The record lacks a column that was added before `finalize-upgrade`, or before the export from which the dataset was restored.
+| Option | Verdict |
+|---|---|
+| Never accept a corrected version | Simplest, but the manual and [K714](K714-advice-for-edited-files.md) promise that path |
+| The columns in each file's identity | Exact, but changes the API, the merged records and the manifest, and older files still have none |
+| A digest for each prefix of the schema | Up to 32 digests per row, and misses other subsets |
 
-**Test.** `ReturningFileTest.copyThatIsReadWithAnotherAttributeIsNoCorrectedVersion`.
+**Cost.** The corrected version needs `--allow-duplicates`, which the refusal names, if a later file had other columns, or if the file predates `finalize-upgrade` or the export from which the dataset was restored.
+
+**Limit.** The old values are erased, so nothing checks that the user's changes to the file are the corrections.
+
+**Tests.** `ReturningFileTest`: `copyThatIsReadWithAnotherAttributeIsNoCorrectedVersion`, `copyIsNoCorrectedVersionIfAnUpgradeOrAnExportHidesTheColumnsOfTheFile` and `onlyACopyWithTheColumnsOfTheFileIsItsCorrectedVersion`.

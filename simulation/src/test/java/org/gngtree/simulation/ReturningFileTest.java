@@ -26,7 +26,8 @@ class ReturningFileTest {
     private static final Map<String, String> PERSON = Map.of("person", "a");
     private static final Map<String, String> PERSON_AND_FINGER = Map.of("person", "a", "finger", "thumb");
 
-    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private final UpgradableCluster upgradable = new UpgradableCluster();
+    private final DeletionScenario scenario = new DeletionScenario(upgradable.scripted);
     private final Client client = scenario.client;
 
     @ParameterizedTest
@@ -56,6 +57,51 @@ class ReturningFileTest {
             }
 
             assertThat(tryImport("corrected", 1, Map.of("person", "b"))).isNotEqualTo(deletesPerson);
+        });
+    }
+
+    @ParameterizedTest(name = "export: {0}")
+    @ValueSource(booleans = {false, true})
+    void copyIsNoCorrectedVersionIfAnUpgradeOrAnExportHidesTheColumnsOfTheFile(boolean isExported) {
+        if (!isExported) {
+            upgradable.installLevel1();
+        }
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport("original", 1, PERSON)).isTrue();
+            correctPerson();
+            assertThat(tryImport("other", 2, PERSON_AND_FINGER)).isTrue();
+            if (isExported) {
+                var export = scenario.exportDataset(() -> {});
+                client.runWithRetries("delete", api -> api.deleteDataset(DATASET, "delete"));
+                scenario.restoreDataset(DATASET, export);
+            } else {
+                upgradable.upgradeCluster();
+            }
+            long fileId = client.callWithRetries("files", api -> api.listFileIdentities(DATASET))
+                    .getFirst()
+                    .id();
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, fileId, "removal"));
+
+            assertThat(tryImport("copy", 1, PERSON_AND_FINGER)).isFalse();
+        });
+    }
+
+    @ParameterizedTest(name = "the copy has fewer columns: {0}")
+    @ValueSource(booleans = {false, true})
+    void onlyACopyWithTheColumnsOfTheFileIsItsCorrectedVersion(boolean hasFewerColumns) {
+        scenario.scripted.runUnchecked(() -> {
+            Map<String, String> original = hasFewerColumns ? PERSON_AND_FINGER : PERSON;
+            assertThat(tryImport("other", 2, Map.of("person", "c", "finger", "thumb")))
+                    .isTrue();
+            assertThat(tryImport("original", 1, original)).isTrue();
+            correctPerson();
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, 2, "removal"));
+
+            assertThat(tryImport("copy", 1, hasFewerColumns ? PERSON : PERSON_AND_FINGER))
+                    .isFalse();
+            Map<String, String> corrected = new TreeMap<>(original);
+            corrected.put("person", "b");
+            assertThat(tryImport("corrected", 1, corrected)).isTrue();
         });
     }
 

@@ -28,7 +28,7 @@ import org.pcollections.TreePMap;
  *     {@link FileState#CORRECTED} for a correction before an export. Empty at feature level 1
  * @param decidedOwnerIds the further owners of decided edit files, and those of the edits that have repeated their corrections. Null
  *     until a decision at feature level 2
- * @param lastFileIdBeforeSchemaChange the files up to this id were read with fewer columns than the schema has. Null at feature level 1
+ * @param latestColumns null until a commit at feature level 2 appends a file with a column digest
  */
 public record DatasetEdits(
         List<Edit> edits,
@@ -39,7 +39,7 @@ public record DatasetEdits(
         SortedMap<Long, ExportPin> exports,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, FileState> recordedStates,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> decidedOwnerIds,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lastFileIdBeforeSchemaChange) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FileColumnKeys latestColumns) {
     static final DatasetEdits NONE =
             new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty(), null, null);
 
@@ -110,7 +110,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                lastFileIdBeforeSchemaChange);
+                latestColumns);
     }
 
     DatasetEdits withAcknowledgement(long revision) {
@@ -123,10 +123,10 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                lastFileIdBeforeSchemaChange);
+                latestColumns);
     }
 
-    DatasetEdits withSchemaChange(long lastFileId) {
+    DatasetEdits withLatestColumns(FileColumnKeys columns) {
         return new DatasetEdits(
                 edits,
                 acknowledgedRevision,
@@ -136,7 +136,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                lastFileId);
+                columns);
     }
 
     DatasetEdits countCompaction() {
@@ -149,7 +149,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                lastFileIdBeforeSchemaChange);
+                latestColumns);
     }
 
     /** Returns whether the operator has decided about the orphaned edit file of {@code ownerId}. */
@@ -172,7 +172,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedIds,
-                lastFileIdBeforeSchemaChange);
+                latestColumns);
     }
 
     /** Adds the export {@code id}, or removes it if {@code pin} is null. */
@@ -187,7 +187,7 @@ public record DatasetEdits(
                 pin == null ? pins.minus(id) : pins.plus(id, pin),
                 recordedStates,
                 decidedOwnerIds,
-                lastFileIdBeforeSchemaChange);
+                latestColumns);
     }
 
     /** Sets the recorded state of the file {@code fileId}, or removes it if {@code state} is null. */
@@ -202,7 +202,7 @@ public record DatasetEdits(
                 exports,
                 state == null ? states.minus(fileId) : states.plus(fileId, state),
                 decidedOwnerIds,
-                lastFileIdBeforeSchemaChange);
+                latestColumns);
     }
 
     /** Like {@link #withEditedFile}, for a file that has lost rows. */
@@ -236,7 +236,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                lastFileIdBeforeSchemaChange);
+                latestColumns);
     }
 
     DatasetEdits dropFileName(long fileId) {
@@ -254,6 +254,6 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                lastFileIdBeforeSchemaChange);
+                latestColumns);
     }
 }

@@ -308,15 +308,17 @@ public record DatasetInput(
         return withEdits(changed);
     }
 
-    /** Records that the files so far were read without a column, if {@code imported} adds one to the schema. */
-    DatasetInput recordSchemaChange(DatasetSchema imported) {
-        DatasetSchema schema = declaredSchema;
-        boolean addsColumn = schema != null
-                && ((schema.labelColumn() == null && imported.labelColumn() != null)
-                        || imported.attributeColumns().stream()
-                                .anyMatch(column ->
-                                        schema.findAttribute(column.name()).isEmpty()));
-        return addsColumn ? withEdits(edits.withSchemaChange(lastFileId)) : this;
+    /** Records that the next files are read with the columns {@code keys}. */
+    DatasetInput recordColumns(List<String> keys) {
+        return hasColumnsSince(lastFileId + 1, keys)
+                ? this
+                : withEdits(edits.withLatestColumns(new FileColumnKeys(lastFileId + 1, keys)));
+    }
+
+    /** Returns whether all column digests from file {@code fileId} on are known to cover the columns {@code keys}. */
+    boolean hasColumnsSince(long fileId, List<String> keys) {
+        FileColumnKeys latest = edits.latestColumns();
+        return latest != null && latest.firstFileId() <= fileId && latest.keys().equals(keys);
     }
 
     /** Returns whether {@code fileId} names a present or removed file. The ids up to {@code numberFloor} have a gap. */

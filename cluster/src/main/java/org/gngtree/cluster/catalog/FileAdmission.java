@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,6 +31,7 @@ final class FileAdmission {
     private final List<PendingFile> skippedFiles = new ArrayList<>();
     private final List<MatchedFile> matchedFiles = new ArrayList<>();
     private final DatasetInput input;
+    private final List<String> columnKeys;
 
     /**
      * Whether a skipped file is attributed to a copy with rows, if there is one, and whether the path of an erased file is held.
@@ -41,7 +41,8 @@ final class FileAdmission {
 
     /** Throws if a file of the complete import {@code source} conflicts with those of {@code states}. */
     FileAdmission(FileStates states, Import source, boolean usesLevel2Rules) {
-        this.input = usesLevel2Rules ? states.getInput().recordSchemaChange(source.getSchema()) : states.getInput();
+        this.input = states.getInput();
+        this.columnKeys = FileColumnKeys.listKeys(source);
         this.usesLevel2Rules = usesLevel2Rules;
         this.source = source;
         List<PendingFile> files = PendingFile.listFiles(source);
@@ -92,7 +93,10 @@ final class FileAdmission {
         skippedFiles.stream()
                 .flatMap(file -> Stream.concat(file.rows().stream(), file.labels().stream()))
                 .forEach(part -> editor.removeBlob(part.blobName()));
-        return input.removeFiles(replacedFileIds, editor.getNextId())
+        boolean recordsColumns = usesLevel2Rules
+                && appendedFiles.stream().anyMatch(file -> identifyFile(file).columnDigest() != null);
+        return (recordsColumns ? input.recordColumns(columnKeys) : input)
+                .removeFiles(replacedFileIds, editor.getNextId())
                 .recordRemovals(replacedFileIds)
                 .appendFiles(appendedFiles, editor.getNextId());
     }
@@ -225,10 +229,10 @@ final class FileAdmission {
         return hasSameVectors(file, held) && (!hasColumns(file) || (hasColumns(held) && hasSameColumns(file, held)));
     }
 
-    /** Other columns show no correction if the bytes are the same, or if {@code file} may have been read with more columns. */
+    /** Another column digest shows a correction only if the bytes differ too, and both files are known to be read with the same columns. */
     private boolean isCorrectedCopy(FileIdentity file, FileIdentity removed) {
         return removed.acceptsCorrectedCopy()
-                && removed.id() > Objects.requireNonNullElse(input.edits().lastFileIdBeforeSchemaChange(), 0L)
+                && input.hasColumnsSince(removed.id(), columnKeys)
                 && file.columnDigest() != null
                 && !isCopy(file, removed)
                 && !hasSameBytes(file, removed);

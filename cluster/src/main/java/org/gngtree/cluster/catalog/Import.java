@@ -128,6 +128,10 @@ public record Import(
                         .toList();
     }
 
+    boolean hasLabels() {
+        return labels.values().stream().anyMatch(part -> part.omitsLabels() == null);
+    }
+
     private boolean hasPendingFiles() {
         return state == State.OPEN && (labels.isEmpty() || labels.keySet().equals(chunks.keySet()));
     }

@@ -21,7 +21,7 @@ public final class ImportCommands {
     private ImportCommands() {}
 
     private static void checkColumns(Import openImport) {
-        boolean hasLabels = openImport.labels().values().stream().anyMatch(part -> part.omitsLabels() == null);
+        boolean hasLabels = openImport.hasLabels();
         if (openImport.labels().isEmpty()
                 && openImport.getSchema().attributeColumns().isEmpty()) {
             return;
