@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lost history has added an attribute, and has set it on rows of the backup. */
 class LostAttributeTest {
-    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private final UpgradableCluster upgradable = new UpgradableCluster();
+    private final DeletionScenario scenario = new DeletionScenario(upgradable.scripted);
     private final Client client = scenario.client;
 
     @ParameterizedTest
@@ -67,6 +68,47 @@ class LostAttributeTest {
         });
     }
 
+    @ParameterizedTest(name = "feature level {0}")
+    @ValueSource(ints = {1, 2})
+    void foldedValuesOfARetypedAttributeAreDroppedOnlyOnRequest(int featureLevel) {
+        if (featureLevel == 1) {
+            upgradable.installLevel1();
+        }
+        scenario.scripted.runUnchecked(() -> {
+            loseErasedCorrection();
+
+            assertThatThrownBy(() ->
+                            client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, true, "first")))
+                    .hasMessageContainingAll("attribute 'site'", "--accept-missing-rows");
+            if (featureLevel == 1) {
+                assertThatThrownBy(() -> client.callWithRetries(
+                                "recover", api -> api.recoverDeletions(DATASET, true, true, "early")))
+                        .hasMessageContaining("finalize-upgrade");
+                upgradable.upgradeCluster();
+            }
+            client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, true, true, "second"));
+            assertThat(buildAndQuery(DeletionScenario.selectPersons("p1"))).hasSize(50);
+        });
+    }
+
+    /** Only the successor of the chunk has the values. The background recovery has had time to run since their name was taken. */
+    private void loseErasedCorrection() {
+        scenario.importFile("base.csv", 2, row -> "p" + row / 50);
+        Runnable restoreLog = scenario.cluster.backUpLog();
+        importSite(AttributeDefinition.Type.STRING, "south");
+        correctSite();
+        scenario.awaitErasure();
+        scenario.forceRecovery(restoreLog, List.of());
+        importSite(AttributeDefinition.Type.INTEGER, 5L);
+        client.sleep(Duration.ofMinutes(5));
+    }
+
+    private void correctSite() {
+        UpdateRequest request = new UpdateRequest(
+                DeletionScenario.selectPersons("p1"), ColumnValues.fromMap(Map.of("site", "north")), null);
+        scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, "update")));
+    }
+
     private void loseCorrection(boolean isFolded) {
         scenario.importFile("base.csv", 2, row -> "p" + row / 50);
         Runnable restoreLog = scenario.cluster.backUpLog();
@@ -74,9 +116,7 @@ class LostAttributeTest {
         if (!isFolded) {
             scenario.awaitBuild(scenario.submitBuild());
         }
-        UpdateRequest request = new UpdateRequest(
-                DeletionScenario.selectPersons("p1"), ColumnValues.fromMap(Map.of("site", "north")), null);
-        scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, "update")));
+        correctSite();
         if (isFolded) {
             scenario.scripted.convergence.waitUntilResolved(
                     "compaction", () -> scenario.listChunks().stream().anyMatch(Chunk::hasEdits) ? "pending" : null);

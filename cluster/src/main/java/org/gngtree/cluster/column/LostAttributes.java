@@ -28,6 +28,14 @@ public final class LostAttributes {
                 .toList();
     }
 
+    /** Describes why the values of the attribute {@code key} cannot be recovered, and how to do without them. */
+    public static String describeRefusal(String dataset, String key) {
+        return "a lost correction sets the attribute '" + key + "', but dataset '" + dataset
+                + "' has since got another type for it, or the maximum number of attributes; to drop those values and keep their rows, run"
+                + " 'gngtree dataset recover-deletions " + dataset
+                + "' with --accept-missing-rows (accept_missing_rows=true)";
+    }
+
     /** Commits an import without rows, which every feature level accepts. */
     private static boolean tryAddColumn(NodeContext node, String dataset, ColumnSelector column) {
         Catalog catalog = node.getCatalog();

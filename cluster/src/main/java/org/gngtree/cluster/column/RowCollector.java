@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnBuilder;
@@ -16,6 +18,7 @@ public final class RowCollector {
     private final RowBlock rows;
     private final SortedMap<String, ColumnBuilder> builders = new TreeMap<>();
     private final Map<String, AttributeType> typesByKey = new TreeMap<>();
+    private final SortedSet<String> omittedKeys = new TreeSet<>();
 
     public RowCollector(int dimension, int capacity) {
         rows = new RowBlock(dimension, capacity);
@@ -30,6 +33,9 @@ public final class RowCollector {
     public void addRows(RowBlock source, int[] selected, Map<String, AttributeColumn> columns, int[] valueIndexes) {
         columns.forEach((name, column) -> {
             if (typesByKey.getOrDefault(name, column.type()) != column.type()) {
+                if (!Arrays.stream(valueIndexes).allMatch(column::isNull)) {
+                    omittedKeys.add(name);
+                }
                 return;
             }
             ColumnBuilder builder = builders.computeIfAbsent(name, _ -> new ColumnBuilder(column.type()));
@@ -37,6 +43,11 @@ public final class RowCollector {
             Arrays.stream(valueIndexes).forEach(row -> builder.addRow(column, row));
         });
         rows.addRows(source, selected, 0, selected.length);
+    }
+
+    /** Returns the keys of the columns of which {@link #omitOtherTypes} has omitted a value. */
+    public SortedSet<String> getOmittedKeys() {
+        return omittedKeys;
     }
 
     public RowBlock getRows() {

@@ -163,10 +163,7 @@ record EditRecovery(
         if (!refused.isEmpty() && !acceptsLoss) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
-                    "a lost correction sets the attribute '"
-                            + refused.getFirst().key() + "', but dataset '" + dataset
-                            + "' has since got another type for it, or the maximum number of attributes; to drop those values and keep"
-                            + " their rows, repeat the request with --accept-missing-rows (accept_missing_rows=true)");
+                    LostAttributes.describeRefusal(dataset, refused.getFirst().key()));
         }
     }
 

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -56,8 +58,6 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
      * which are lost and must be replaced even without a successor.
      */
     public Optional<ApiException> recoverChunks(String name, Set<String> staleChunks, boolean acceptsMissingRows) {
-        ChunkReplacer replacer =
-                new ChunkReplacer(node, edits, node::getCatalog, node.catalogClient()::submitCommand, _ -> {});
         Catalog initial = node.catalogClient().readLatest();
         Set<String> absentChunks = listAbsentChunks(initial, initial.requireDataset(name));
         for (int failureCount = 0; failureCount < MAX_FAILURE_COUNT; ) {
@@ -130,12 +130,36 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             if (tasks.isEmpty()) {
                 return refusal;
             }
-            failureCount = replacer.replaceChunks(dataset, tasks, true) ? 0 : failureCount + 1;
+            failureCount = replaceChunks(dataset, tasks, acceptsMissingRows) ? 0 : failureCount + 1;
         }
         throw new ApiException(
                 ErrorCode.UNAVAILABLE,
                 "the workers have not recovered the chunks of dataset '" + name
                         + "' from the orphaned files; repeat the request");
+    }
+
+    /** Returns whether a chunk was replaced. Throws if a successor has values that contradict the schema, unless they may be dropped. */
+    private boolean replaceChunks(Dataset dataset, List<ChunkReplacer.Task> tasks, boolean acceptsLoss) {
+        boolean acceptsOmission = acceptsLoss && node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+        Queue<ApiException> errors = new ConcurrentLinkedQueue<>();
+        boolean hasReplaced = new ChunkReplacer(
+                        node,
+                        edits,
+                        node::getCatalog,
+                        node.catalogClient()::submitCommand,
+                        (_, error) -> errors.add(error),
+                        acceptsOmission)
+                .replaceChunks(dataset, tasks, true);
+        for (ApiException error : errors) {
+            if (error.getCode() == ErrorCode.INVALID_REQUEST) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        error.getMessage()
+                                + (acceptsLoss && !acceptsOmission ? ", after 'gngtree cluster finalize-upgrade'" : ""),
+                        error);
+            }
+        }
+        return hasReplaced;
     }
 
     /**

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -31,14 +31,16 @@ import org.slf4j.LoggerFactory;
  * Has workers write the successors of a batch of chunks, and commits them. Thread-safe.
  *
  * @param committer commits a command, after which {@code catalogSupplier} reflects it
- * @param onFailure receives each chunk whose successor was not written
+ * @param onFailure receives each chunk whose successor was not written, with the cause, on any thread
+ * @param acceptsOmission see {@link ChunkRewriter.Request#acceptsOmission}
  */
 record ChunkReplacer(
         NodeContext node,
         EditCache edits,
         Supplier<Catalog> catalogSupplier,
         ToLongFunction<Command> committer,
-        Consumer<Chunk> onFailure) {
+        BiConsumer<Chunk, ApiException> onFailure,
+        boolean acceptsOmission) {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkReplacer.class);
 
     /** Keeps a batch far below the size limit of a command. */
@@ -68,9 +70,6 @@ record ChunkReplacer(
                                         ownerId,
                                         part -> part == 0 ? index : nextIndex.getAndIncrement(),
                                         tasks.get(index))));
-        IntStream.range(0, tasks.size())
-                .filter(index -> results.get(index).isEmpty())
-                .forEach(index -> onFailure.accept(tasks.get(index).erasable.chunk()));
         try {
             return committer.applyAsLong(new ErasureCommands.ReplaceChunks(
                                     ownerId,
@@ -104,7 +103,8 @@ record ChunkReplacer(
                                         .filter(source -> source.lastUsedId() >= boundaryIds[0]
                                                 && source.firstUsedId() < boundaryIds[boundaryIds.length - 1])
                                         .toList(),
-                                boundaryIds)));
+                                boundaryIds,
+                                acceptsOmission ? Boolean.TRUE : null)));
                 int position = Arrays.binarySearch(fileBoundaries, boundaryIds[0]);
                 int fileIndex = position >= 0 ? position : -position - 2;
                 for (int rowCount : results.getLast().rowCounts()) {
@@ -122,6 +122,7 @@ record ChunkReplacer(
                     successors.size() > 1 ? List.copyOf(successors.subList(1, successors.size())) : null));
         } catch (ApiException error) {
             LOG.warn("Compacting chunk {} failed: {}", task.erasable.chunk().blobName(), error.getMessage());
+            onFailure.accept(task.erasable.chunk(), error);
             return Optional.empty();
         }
     }

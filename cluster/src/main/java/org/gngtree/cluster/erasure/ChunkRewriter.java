@@ -9,6 +9,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.ApiException;
@@ -23,10 +26,12 @@ import org.gngtree.cluster.catalog.ChunkDeletion;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.PartialChunks;
+import org.gngtree.cluster.catalog.SinceLevel;
 import org.gngtree.cluster.column.CorrectedColumns;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.column.LostAttributes;
 import org.gngtree.cluster.column.RowCollector;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.Corrections;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.IdSet;
@@ -152,7 +157,13 @@ public final class ChunkRewriter {
             ChunkIds ids = ChunkIds.fromIds(Arrays.copyOf(rows.getIds(), rows.getRowCount()));
             Map<String, AttributeColumn> values =
                     node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, collector::buildColumns);
-            reconcileWithSchema(owner, values);
+            SortedSet<String> omittedKeys = new TreeSet<>(collector.getOmittedKeys());
+            omittedKeys.addAll(reconcileWithSchema(owner, values));
+            if (!omittedKeys.isEmpty() && request.forbidsOmission()) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST,
+                        LostAttributes.describeRefusal(owner.dataset(), omittedKeys.first()));
+            }
             localFiles.add(writeRows(request, rows, ids, !values.isEmpty()));
             if (!values.isEmpty()) {
                 localFiles.add(writeColumns(request, rows, ColumnSet.fromColumns(values), ids));
@@ -183,18 +194,25 @@ public final class ChunkRewriter {
                 result.rowCounts);
     }
 
-    /** An orphaned source can have columns that the restored schema lacks. Adds those with a value to it, and removes the others from {@code values}. */
-    private void reconcileWithSchema(Import owner, Map<String, AttributeColumn> values) {
+    /**
+     * An orphaned source can have columns that the restored schema lacks. Adds those with a value to it, and removes the others from
+     * {@code values}. Returns the keys of those with a value that it cannot have.
+     */
+    private List<String> reconcileWithSchema(Import owner, Map<String, AttributeColumn> values) {
         List<ColumnSelector> listed =
                 DatasetColumns.listColumns(owner.getSchema().attributeColumns());
-        values.entrySet().removeIf(entry -> {
-            AttributeColumn column = entry.getValue();
-            ColumnSelector selector = new ColumnSelector(entry.getKey(), column.type());
-            return !listed.contains(selector)
-                    && (IntStream.range(0, column.countRows()).allMatch(column::isNull)
-                            || !LostAttributes.restoreColumns(node, owner.dataset(), List.of(selector))
-                                    .isEmpty());
-        });
+        Map<String, ColumnSelector> unlisted = new TreeMap<>();
+        values.forEach((key, column) -> unlisted.put(key, new ColumnSelector(key, column.type())));
+        unlisted.values().removeAll(listed);
+        values.entrySet()
+                .removeIf(entry -> unlisted.containsKey(entry.getKey())
+                        && IntStream.range(0, entry.getValue().countRows()).allMatch(entry.getValue()::isNull));
+        unlisted.keySet().retainAll(values.keySet());
+        List<String> refusedKeys = LostAttributes.restoreColumns(node, owner.dataset(), unlisted.values()).stream()
+                .map(ColumnSelector::key)
+                .toList();
+        refusedKeys.forEach(values::remove);
+        return refusedKeys;
     }
 
     /** Returns the corrections to fold that the column file of {@code source} lacks. */
@@ -417,6 +435,8 @@ public final class ChunkRewriter {
      * @param erasable has the edits of the rows, and the kind of their column file
      * @param sources in id order
      * @param boundaryIds ascending; the chunk gets the ids from the first of them to below the last
+     * @param acceptsOmission true if values that contradict the schema may be dropped, and otherwise null. Without it, an orphaned source
+     *     with such a value gets {@link ErrorCode#INVALID_REQUEST}
      */
     record Request(
             long ownerId,
@@ -424,7 +444,12 @@ public final class ChunkRewriter {
             String datasetKey,
             InputReaders.ErasableChunk erasable,
             List<Source> sources,
-            long[] boundaryIds) {
+            long[] boundaryIds,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable Boolean acceptsOmission) {
+        boolean forbidsOmission() {
+            return acceptsOmission == null && sources.stream().anyMatch(source -> source.listed == null);
+        }
+
         long findEndId() {
             return boundaryIds[boundaryIds.length - 1];
         }

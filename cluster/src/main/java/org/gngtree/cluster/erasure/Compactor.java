@@ -53,7 +53,12 @@ final class Compactor {
         this.recovery = recovery;
         this.isUnrestorable = isUnrestorable;
         this.replacer = new ChunkReplacer(
-                node, recovery.edits(), leadership::getCatalog, leadership::commitCommand, this::delayRetry);
+                node,
+                recovery.edits(),
+                leadership::getCatalog,
+                leadership::commitCommand,
+                (chunk, _) -> delayRetry(chunk),
+                false);
         this.sizes = new ColumnSizes(node, recovery.edits());
         this.regrouper = new FileRegrouper(node);
     }

@@ -221,7 +221,8 @@ public final class FileRegrouper {
                             new long[] {
                                 files.get(start).firstRowId(),
                                 files.get(start + fileCount - 1).findEndRowId()
-                            }));
+                            },
+                            null));
             pieces.add(new MergeCommands.Piece(fileCount, result.chunk(), result.blobs()));
             start += fileCount;
         }
