@@ -96,16 +96,7 @@ class DirectLoadIT extends ImportFixture {
             ImportSession session = client.beginImport(dataset, new ImportRequest(2, 0), null);
             int chunkRowCount = session.maxChunkRowCount();
             String path = writeFile("1.csv", formatRows(0, chunkRowCount + 2)).toString();
-            IntConsumer loadRows = rowCount -> client.loadFiles(
-                    session.id(),
-                    new LoadRequest(
-                            List.of(new LoadRequest.SourceFile(path, path, null, rowCount)),
-                            null,
-                            null,
-                            null,
-                            null,
-                            null,
-                            null));
+            IntConsumer loadRows = createLoader(client, session, path);
             loadRows.accept(chunkRowCount + 2);
 
             assertThatThrownBy(() -> loadRows.accept(chunkRowCount)).hasMessageContaining("but row_count is");
@@ -132,16 +123,7 @@ class DirectLoadIT extends ImportFixture {
             Path first = writeFile("1.csv", rows);
             Files.setLastModifiedTime(writeFile("2.csv", rows.replace("0.5", "1.5")), Files.getLastModifiedTime(first));
             String link = setLink("current.csv", "1.csv").toString();
-            IntConsumer loadRows = count -> client.loadFiles(
-                    session.id(),
-                    new LoadRequest(
-                            List.of(new LoadRequest.SourceFile(link, link, null, count)),
-                            null,
-                            null,
-                            null,
-                            null,
-                            null,
-                            null));
+            IntConsumer loadRows = createLoader(client, session, link);
             // The excess row makes the load fail after its first chunk.
             assertThatThrownBy(() -> loadRows.accept(rowCount + 1)).hasMessageContaining("truncated");
             setLink("current.csv", secondTarget);
@@ -154,6 +136,20 @@ class DirectLoadIT extends ImportFixture {
                         .hasMessageContaining("has changed while it was loaded");
             }
         }
+    }
+
+    /** Returns a function that loads {@code path} into {@code session} with a row count, and without a revision. */
+    private static IntConsumer createLoader(GngTreeClient client, ImportSession session, String path) {
+        return rowCount -> client.loadFiles(
+                session.id(),
+                new LoadRequest(
+                        List.of(new LoadRequest.SourceFile(path, path, null, rowCount)),
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null));
     }
 
     private long loadFiles(int dimension, long rowCount, Path... paths) {

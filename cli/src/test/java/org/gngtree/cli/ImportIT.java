@@ -24,7 +24,6 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
-import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.reader.ReadOptions;
@@ -63,19 +62,8 @@ class ImportIT {
             sources += "," + s3Server.getEndpoint();
         }
         launcher = Launcher.create(directory);
-        JsonNode status = launcher.withVariable("GNGTREE_IMPORT_SOURCES", sources)
-                .runCommand(
-                        "cluster",
-                        "start",
-                        "--directory",
-                        directory.resolve("cluster"),
-                        FreePorts.createPortOption(),
-                        "--coordinators",
-                        1,
-                        "--workers",
-                        2,
-                        "--json")
-                .parseJson();
+        JsonNode status =
+                launcher.withVariable("GNGTREE_IMPORT_SOURCES", sources).startCluster(1, 2);
         endpoints =
                 status.get("endpoints").valueStream().map(JsonNode::asString).collect(Collectors.joining(","));
         launcher = launcher.withVariable("GNGTREE_ENDPOINT", endpoints);

@@ -31,7 +31,6 @@ import org.gngtree.api.BuildState;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErasureStatus;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.AfterAll;
@@ -71,18 +70,7 @@ class LargestRequestsIT {
         launcher = Launcher.create(directory)
                 .withVariable("GNGTREE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=2 -Xmx1g")
                 .withVariable("GNGTREE_IMPORT_SOURCES", sharedDirectory.toString());
-        clusterStatus = launcher.runCommand(
-                        "cluster",
-                        "start",
-                        "--directory",
-                        "cluster",
-                        FreePorts.createPortOption(),
-                        "--coordinators",
-                        1,
-                        "--workers",
-                        3,
-                        "--json")
-                .parseJson();
+        clusterStatus = launcher.startCluster(1, 3);
         endpoints = clusterStatus
                 .get("endpoints")
                 .valueStream()

@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.gngtree.cli.loopback.FreePorts;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Runs a program, by default the packaged script, as a user does.
@@ -41,6 +43,20 @@ public record Launcher(Path script, Path outputDirectory, Map<String, String> en
             process.destroy();
         }
         return new CommandResult(process.exitValue(), Files.readString(outFile), Files.readString(errFile));
+    }
+
+    /** Starts a loopback cluster on free ports in the subdirectory {@code cluster}, and returns its status. */
+    JsonNode startCluster(int coordinatorCount, int workerCount) throws IOException, InterruptedException {
+        return runCommand(
+                        "cluster",
+                        "start",
+                        "--directory",
+                        outputDirectory.resolve("cluster"),
+                        FreePorts.createPortOption(),
+                        "--coordinators=" + coordinatorCount,
+                        "--workers=" + workerCount,
+                        "--json")
+                .parseJson();
     }
 
     /** Starts the program, which the caller must end. */

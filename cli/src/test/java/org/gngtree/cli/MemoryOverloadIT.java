@@ -31,7 +31,6 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.AfterAll;
@@ -74,16 +73,7 @@ class MemoryOverloadIT {
         launcher = Launcher.create(directory)
                 .withVariable(
                         "GNGTREE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=2 " + (IS_FULL_SIZE ? "-Xmx1g" : "-Xmx512m"));
-        clusterStatus = launcher.runCommand(
-                        "cluster",
-                        "start",
-                        "--directory",
-                        "cluster",
-                        FreePorts.createPortOption(),
-                        "--workers",
-                        3,
-                        "--json")
-                .parseJson();
+        clusterStatus = launcher.startCluster(3, 3);
         endpoints = clusterStatus
                 .get("endpoints")
                 .valueStream()

@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.NodeConfiguration;
 import org.junit.jupiter.api.Test;
@@ -32,16 +31,7 @@ class MixedReleasesIT {
         String release = launcher.runCommand("--version").out().strip().replace("gngtree ", "");
         Path cluster = directory.resolve("cluster");
         try {
-            JsonNode status = launcher.runCommand(
-                            "cluster",
-                            "start",
-                            "--directory",
-                            cluster,
-                            FreePorts.createPortOption(),
-                            "--coordinators=1",
-                            "--workers=2",
-                            "--json")
-                    .parseJson();
+            JsonNode status = launcher.startCluster(1, 2);
             String endpoint = status.at("/endpoints/0").asString();
             ProcessHandle.of(status.at("/nodes/2/pid").asLong()).orElseThrow().destroyForcibly();
 

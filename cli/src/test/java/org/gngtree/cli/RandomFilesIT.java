@@ -19,7 +19,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.FileChunks;
@@ -138,18 +137,7 @@ class RandomFilesIT {
                     .withVariable("GNGTREE_IMPORT_SOURCES", shared + "," + s3.getEndpoint())
                     .withVariable("GNGTREE_S3_ACCESS_KEY_ID", SeaweedServer.ACCESS_KEY_ID)
                     .withVariable("GNGTREE_S3_SECRET_ACCESS_KEY", SeaweedServer.SECRET_ACCESS_KEY);
-            JsonNode status = launcher.runCommand(
-                            "cluster",
-                            "start",
-                            "--directory",
-                            "cluster",
-                            FreePorts.createPortOption(),
-                            "--coordinators",
-                            1,
-                            "--workers",
-                            2,
-                            "--json")
-                    .parseJson();
+            JsonNode status = launcher.startCluster(1, 2);
             String endpoint = status.get("endpoints").get(0).asString();
             try (GngTreeClient client = new GngTreeClient(ClientOptions.create(List.of(endpoint)))) {
                 List<RandomFile> importedFiles = files.stream()

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
-import org.gngtree.cli.loopback.FreePorts;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import tools.jackson.databind.JsonNode;
 
@@ -21,16 +20,7 @@ record SharedCluster(Path root, Launcher launcher, String endpoint) implements A
         try {
             Path root = Files.createTempDirectory("shared-cluster").toRealPath();
             Launcher launcher = Launcher.create(root).withVariable("GNGTREE_IMPORT_SOURCES", root.toString());
-            JsonNode status = launcher.runCommand(
-                            "cluster",
-                            "start",
-                            "--directory",
-                            root.resolve("cluster"),
-                            FreePorts.createPortOption(),
-                            "--coordinators=1",
-                            "--workers=1",
-                            "--json")
-                    .parseJson();
+            JsonNode status = launcher.startCluster(1, 1);
             return new SharedCluster(root, launcher, status.at("/endpoints/0").asString());
         } catch (IOException | InterruptedException exception) {
             throw new IllegalStateException("the shared cluster did not start", exception);

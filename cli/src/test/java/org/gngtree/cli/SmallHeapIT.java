@@ -18,7 +18,6 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.cli.loopback.FreePorts;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.Test;
@@ -110,18 +109,7 @@ class SmallHeapIT {
         JsonNode status = Launcher.create(directory)
                 .withVariable("GNGTREE_IMPORT_SOURCES", SAMPLES.toString())
                 .withVariable("GNGTREE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=2 -XX:G1HeapRegionSize=2m -Xmx160m")
-                .runCommand(
-                        "cluster",
-                        "start",
-                        "--directory",
-                        "cluster",
-                        FreePorts.createPortOption(),
-                        "--coordinators",
-                        1,
-                        "--workers",
-                        1,
-                        "--json")
-                .parseJson();
+                .startCluster(1, 1);
         return ClientOptions.create(List.of(status.get("endpoints").get(0).asString()));
     }
 

@@ -3,9 +3,9 @@ package org.gngtree.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import org.gngtree.cli.loopback.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** With one row per leaf the tree is six times as large as the rows, and here larger than the heap of the process that builds it. */
 class SmallLeafIT {
@@ -19,19 +19,9 @@ class SmallLeafIT {
         CommandResult local = launcher.runCommand(
                 "local", "build", "rows.fbin", "--output", "index", "--leaf-size", 1, "--threads", 1, "--json");
         try {
-            CommandResult start = launcher.runCommand(
-                    "cluster",
-                    "start",
-                    "--directory",
-                    "cluster",
-                    FreePorts.createPortOption(),
-                    "--coordinators",
-                    1,
-                    "--workers",
-                    1,
-                    "--json");
+            JsonNode status = launcher.startCluster(1, 1);
             Launcher client = launcher.withVariable(
-                    "GNGTREE_ENDPOINT", start.parseJson().at("/endpoints/0").asString());
+                    "GNGTREE_ENDPOINT", status.at("/endpoints/0").asString());
             client.runCommand("dataset", "import", "prints", "rows.fbin").assertSuccess();
 
             CommandResult build = client.runCommand("build", "submit", "prints", "--leaf-size", 1, "--wait", "--json");

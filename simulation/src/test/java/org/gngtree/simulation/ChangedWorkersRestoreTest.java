@@ -19,8 +19,8 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -35,13 +35,8 @@ class ChangedWorkersRestoreTest {
     private static final int FILE_ROW_COUNT = 100;
 
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
-    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(
-            (descriptor, settings, runtime, log) -> {
-                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
-                node.start();
-                return node.getApi();
-            },
-            ScriptedCluster.createShape(3, 1)));
+    private final DeletionScenario scenario = new DeletionScenario(
+            new ScriptedCluster(NodeFactory.createWithLevels(() -> featureLevels), ScriptedCluster.createShape(3, 1)));
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 

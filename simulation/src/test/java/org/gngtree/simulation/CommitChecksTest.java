@@ -17,9 +17,9 @@ import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.RequestCommands;
 import org.gngtree.cluster.catalog.SequenceDigest;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -31,11 +31,7 @@ class CommitChecksTest {
     private static final float[] OTHER_ROWS = {7, 8, 9, 10, 11, 12};
 
     private FeatureLevels installedLevels = FeatureLevels.SUPPORTED;
-    private final ScriptedCluster scripted = new ScriptedCluster((descriptor, settings, runtime, log) -> {
-        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, installedLevels);
-        node.start();
-        return node.getApi();
-    });
+    private final ScriptedCluster scripted = new ScriptedCluster(NodeFactory.createWithLevels(() -> installedLevels));
     private final Client client = scripted.client;
     private int keyCount;
 

@@ -12,7 +12,7 @@ import org.gngtree.api.Deletion;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,11 +24,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class DeletedDatasetEditsTest {
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
     private final DeletionScenario scenario =
-            new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
-                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
-                node.start();
-                return node.getApi();
-            }));
+            new DeletionScenario(new ScriptedCluster(NodeFactory.createWithLevels(() -> featureLevels)));
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -13,8 +13,8 @@ import org.gngtree.api.ErasureStatus;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -26,11 +26,7 @@ class ErasureTest {
 
     private FeatureLevels installedLevels = FeatureLevels.SUPPORTED;
     private final DeletionScenario scenario =
-            new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
-                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, installedLevels);
-                node.start();
-                return node.getApi();
-            }));
+            new DeletionScenario(new ScriptedCluster(NodeFactory.createWithLevels(() -> installedLevels)));
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 

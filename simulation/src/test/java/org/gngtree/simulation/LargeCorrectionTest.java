@@ -16,8 +16,8 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.ErasureCommands;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -231,13 +231,7 @@ class LargeCorrectionTest {
     private void createScenario(FeatureLevels levels) {
         ClusterShape shape = ScriptedCluster.createShape(
                 3, 3, CHUNK_ROW_COUNT * (DIMENSION * Float.BYTES + Long.BYTES + Integer.BYTES), 64 << 20);
-        scenario = new DeletionScenario(new ScriptedCluster(
-                        (descriptor, settings, runtime, log) -> {
-                            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, levels);
-                            node.start();
-                            return node.getApi();
-                        },
-                        shape))
+        scenario = new DeletionScenario(new ScriptedCluster(NodeFactory.createWithLevels(() -> levels), shape))
                 .setChunkRowCount(CHUNK_ROW_COUNT);
     }
 }

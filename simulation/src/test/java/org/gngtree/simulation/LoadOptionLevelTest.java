@@ -8,16 +8,13 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.junit.jupiter.api.Test;
 
 /** A worker of release 0.5.0 cannot decode a task with a later read option. */
 class LoadOptionLevelTest {
-    private final ScriptedCluster scripted = new ScriptedCluster((descriptor, settings, runtime, log) -> {
-        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, FeatureLevels.INITIAL);
-        node.start();
-        return node.getApi();
-    });
+    private final ScriptedCluster scripted =
+            new ScriptedCluster(NodeFactory.createWithLevels(() -> FeatureLevels.INITIAL));
 
     @Test
     void parseValuesIsRefusedBeforeTheUpgradeIsFinalized() {

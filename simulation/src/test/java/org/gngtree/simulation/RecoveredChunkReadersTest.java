@@ -13,7 +13,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -21,13 +21,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The lost history has folded a correction that the backup has too, so no build that follows the correction has read an old value. */
 class RecoveredChunkReadersTest {
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
-    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(
-            (descriptor, settings, runtime, log) -> {
-                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
-                node.start();
-                return node.getApi();
-            },
-            ScriptedCluster.createShape(3, 1)));
+    private final DeletionScenario scenario = new DeletionScenario(
+            new ScriptedCluster(NodeFactory.createWithLevels(() -> featureLevels), ScriptedCluster.createShape(3, 1)));
     private final SimulatedCluster cluster = scenario.cluster;
 
     @Test

@@ -12,8 +12,8 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -24,13 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A build that a recovery repeats plans other shards than the lost history did, whose files the running workers still have. */
 class RestoredBuildTest {
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
-    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(
-            (descriptor, settings, runtime, log) -> {
-                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
-                node.start();
-                return node.getApi();
-            },
-            ScriptedCluster.createShape(4, 1)));
+    private final DeletionScenario scenario = new DeletionScenario(
+            new ScriptedCluster(NodeFactory.createWithLevels(() -> featureLevels), ScriptedCluster.createShape(4, 1)));
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 

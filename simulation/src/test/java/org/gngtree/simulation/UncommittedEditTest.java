@@ -16,8 +16,8 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -29,11 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UncommittedEditTest {
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
     private final DeletionScenario scenario =
-            new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
-                ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, featureLevels);
-                node.start();
-                return node.getApi();
-            }));
+            new DeletionScenario(new ScriptedCluster(NodeFactory.createWithLevels(() -> featureLevels)));
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 

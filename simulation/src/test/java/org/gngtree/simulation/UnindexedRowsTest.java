@@ -27,7 +27,6 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.NodeFactory;
@@ -295,11 +294,7 @@ class UnindexedRowsTest {
     @ParameterizedTest(name = "feature level {0}")
     @ValueSource(ints = {1, 2})
     void queryRetiresNoVersion(int level) {
-        ScriptedCluster scripted = createSmallCluster((descriptor, settings, runtime, log) -> {
-            ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, new FeatureLevels(1, level));
-            node.start();
-            return node.getApi();
-        });
+        ScriptedCluster scripted = createSmallCluster(NodeFactory.createWithLevels(() -> new FeatureLevels(1, level)));
         Client caller = scripted.client;
         QueryRequest query = QueryRequest.createKnn(new float[256], 1).withIncludeUnindexed(true);
         scripted.runUnchecked(() -> {

@@ -17,13 +17,12 @@ import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.IOUtils;
 import org.gngtree.formats.matrix.ArrayBinding;
 import org.gngtree.formats.matrix.BinaryFile;
+import org.gngtree.formats.matrix.BoundMatrixReader;
 import org.gngtree.formats.matrix.MatrixLayout;
 import org.gngtree.formats.matrix.MatrixReader;
 import org.gngtree.formats.reader.ColumnNames;
-import org.gngtree.formats.reader.FileColumns;
 import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
-import org.gngtree.formats.reader.RowBatch;
 import org.gngtree.formats.reader.RowReader;
 import org.gngtree.formats.storage.InputFile;
 
@@ -31,7 +30,7 @@ import org.gngtree.formats.storage.InputFile;
  * Reads one array of NumPy's {@code .npz} format, a ZIP archive of {@code .npy} files: by default the only array, or the
  * only matrix. An entry is a stream, so a column-major array is first extracted to a temporary file.
  */
-public final class NpzReader implements RowReader {
+public final class NpzReader {
     private static final String ENTRY_SUFFIX = ".npy";
 
     private final String location;
@@ -40,7 +39,6 @@ public final class NpzReader implements RowReader {
     private final List<String> names;
     private final MatrixReader rows;
     private final ArrayBinding binding;
-    private long nextRow;
 
     private NpzReader(InputFile input, ReadOptions options, Deque<Closeable> resources) throws IOException {
         location = input.getLocation();
@@ -60,7 +58,9 @@ public final class NpzReader implements RowReader {
     public static RowReader open(InputFile input, ReadOptions options) throws IOException {
         Deque<Closeable> resources = new ArrayDeque<>();
         try {
-            return new NpzReader(input, options, resources);
+            NpzReader reader = new NpzReader(input, options, resources);
+            return new BoundMatrixReader(
+                    reader.binding, reader.rows, () -> IOUtils.close(resources.toArray(Closeable[]::new)));
         } catch (IOException | RuntimeException exception) {
             IOUtils.closeQuietly(resources);
             throw exception;
@@ -72,44 +72,6 @@ public final class NpzReader implements RowReader {
                 ZipFile archive = openArchive(input.getLocation(), channel)) {
             return ColumnNames.indexOfName(listArrays(archive), name) >= 0;
         }
-    }
-
-    @Override
-    public int getDimension() {
-        return rows.getDimension();
-    }
-
-    @Override
-    public FileColumns getColumns(ReadOptions options) {
-        return binding.describeColumns();
-    }
-
-    @Override
-    public boolean fitsFloat32() {
-        return rows.fitsFloat32();
-    }
-
-    @Override
-    public long countRows() throws IOException {
-        return rows.countRows();
-    }
-
-    @Override
-    public void skipRows(long rowCount) {
-        rows.skipRows(rowCount);
-        nextRow += rowCount;
-    }
-
-    @Override
-    public void readRows(int rowCount, RowBatch batch) throws IOException {
-        rows.readRows(rowCount, batch);
-        binding.readValues(nextRow, rowCount, batch);
-        nextRow += rowCount;
-    }
-
-    @Override
-    public void close() throws IOException {
-        IOUtils.close(resources.toArray(Closeable[]::new));
     }
 
     private <T extends Closeable> T registerResource(T resource) {
