@@ -15,4 +15,4 @@ skips them, as the procedure says; [K132](K132-restore-reuses-ids.md) covers a r
 
 **Cost.** None.
 
-**Test.** `StoredReleaseIT` starts clusters from copies of stopped ones. The copy of a running cluster has no test.
+**Test.** `StoredReleaseIT` starts clusters from copies of stopped ones. `RestoredWorkersTest` copies running workers in both orders, and the wrong one is expected to fail.

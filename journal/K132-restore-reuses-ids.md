@@ -14,4 +14,5 @@ which allows 2,800 epochs: a random one would collide within some dozens of rest
 
 **Cost.** The operator keeps one number. The tester's scripts follow the earlier procedure, and so still show the reuse.
 
-**Test.** `ClusterCommandsIT.repeatedRestoreReusesNoId`.
+**Test.** `ClusterCommandsIT.repeatedRestoreReusesNoId`. `secondRestoreOfOneBackupGetsAHigherIdFloor` omits the operator's step, and is expected to fail.
+The simulation cannot show it, because its log keeps the term across a restore.

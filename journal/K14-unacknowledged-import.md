@@ -12,6 +12,7 @@ and a 503 for a client that half-closes its connection.
 
 What remains has no fix in a node: if it is paused after that check, or the close is delayed in the network, the request
 is the same bytes on an open connection as a new call. Its client has received no reply, so the outcome is unknown to it.
+`RepeatedRequestTest.delayedWriteWithoutAKeyUndoesNoLaterOne` is expected to fail.
 
 ## The acknowledgement of an import: no fix is possible
 

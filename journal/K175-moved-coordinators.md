@@ -15,7 +15,7 @@ the worker from calling the copy during an election of its own cluster.
 
 **Rejected.** Reading `cluster.json` again would act on a file that is half copied or not yet meant for that node, and does nothing if it was not copied.
 
-**Limit.** A node that starts later with a file that lists no present coordinator has no catalog, and is no longer polled. It needs the current file.
+**Limit.** A node that starts later with a file that lists no present coordinator has no catalog, and is no longer polled. It needs the current file. `MovedCoordinatorTest.lateWorkerFindsTheLeader` is expected to fail.
 
 **Cost.** An address per poll, and up to 20 connection attempts per second to dead nodes while the history is unconfirmed.
 

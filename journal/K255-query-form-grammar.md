@@ -21,6 +21,7 @@ K11, K58 and K138 each added to that list.
 after a comma or a space is what splitting leaves of one number, so it is refused.
 
 **Limit.** `1,5` and `100,200` at dimension 2 are two values. Refusing them would refuse the most common way to type a short vector.
+`QueryFormIT.refusesOneNumberWithADecimalComma` is expected to fail.
 
 **Wrong guess.** The first grammar allowed one separator per list. That refused `[0.5, -0.25 0;1e-1]`, which has one reading, and which `MonitoringIT` types.
 One separator is now required only where a comma or a space may lie inside a number, so `1,2, 3` is refused and `1;2 3` is not.

@@ -25,7 +25,7 @@ clock, and a missing build leaves confirmed rows unsearchable. The same holds if
 5 s after an election. The timeline has a new optional field.
 
 **Tests.** `ScheduleTest.runsOnceWhenOnlyTheLeadersClockFallsBehind`, `ignoresTheWrongClockOfEachLeader`, `buildsTheRowsThatAnEarlyRunOfAllClocksLacks` and
-`runsOnceWhenAllClocksReturnFromThePastAfterAnImport`, `RunPlannerTest` and `ClusterClockTest`. The assertions of 0.3.0 are restored. The simulation's `schedule-once` permits a second
+`runsOnceWhenAllClocksReturnFromThePastAfterAnImport`, `RunPlannerTest` and `ClusterClockTest`. `runsOnceWhenAllClocksStayBehindDuringAnImport` is expected to fail. The assertions of 0.3.0 are restored. The simulation's `schedule-once` permits a second
 build only if the first preceded the due time on the true clock, and the last run lacks a change of the rows or has failed or was cancelled.
 
 It permits an early run only if enough clocks in the leader's last poll had reached the due time to move the median of some majority of that poll (`ClockPollMonitor`), which is three of eight.

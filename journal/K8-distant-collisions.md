@@ -19,4 +19,4 @@ so no check can decide without a second, exact copy of the values. Values beyond
 
 **Tests.** In `RoundingCheckTest`: `refusesCollapsingText` ("distant rows"), `refusesIntegersThatCollideAcrossFiles` and `refusesIntegersThatCollideAfterManyOthers`.
 `RepeatedImportIT.integersThatCollideAcrossTasksOfTheWorkersAreRefused` and `test_integers_that_collide_across_distant_rows_need_allow_rounding`.
-`RepeatedImportIT.integersThatCollideAcrossImportsAreRefused` is expected to fail.
+`RepeatedImportIT.integersThatCollideAcrossImportsAreRefused` now passes, and `RoundingCheckTest.refusesFractionsThatCollideInDistantRows` is expected to fail.

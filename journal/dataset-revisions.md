@@ -34,7 +34,7 @@ Clients send their highest revision by themselves, which turned two harmless lag
   followed by such a proof. The last import could be missing. Revision changes now get the same `RecordCommit`: one more log entry per import.
 - Workers learn of a commit with their next heartbeat, up to a second later. If a coordinator answered a query in that second and all
   coordinators then failed, that client got 503 until a leader returned. The leader now has three workers fetch each new revision at once,
-  and gossip does the rest. A window of about two round trips remains. Waiting for all workers, as a version switch does, would cost every import
+  and gossip does the rest. A window of about two round trips remains (K613, for which `RevisionTest` has a test that is expected to fail). Waiting for all workers, as a version switch does, would cost every import
   a second while a machine is down, and would not close the window either, because a coordinator can answer before the acknowledgement.
 
 For the same reason clients take the revision only from answers, not from the status that an import returns.

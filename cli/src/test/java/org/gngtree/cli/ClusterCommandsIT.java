@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Starts real clusters through the packaged script. Commands that only use the API run in this JVM, which is faster. */
@@ -375,6 +376,32 @@ class ClusterCommandsIT {
             previousIdFloor = idFloor;
             lastFileId = fileId;
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K132: two restores start from equal disks, and so choose the same id_floor",
+            withExceptions = AssertionError.class)
+    void secondRestoreOfOneBackupGetsAHigherIdFloor() throws Exception {
+        runClusterCommand("start", FreePorts.createPortOption(), "--coordinators", 1, "--workers", 1);
+        runClusterCommand("stop");
+        Path nodes = clusterDirectory.resolve("nodes");
+        Path backup = directory.resolve("backup");
+        copyDirectory(nodes, backup);
+        long firstIdFloor = forceRecovery();
+        Files.move(nodes, directory.resolve("discarded"));
+        Files.move(backup, nodes);
+
+        assertThat(forceRecovery()).isGreaterThan(firstIdFloor);
+    }
+
+    /** Returns the new {@code id_floor}. */
+    private long forceRecovery() throws Exception {
+        return new RecoverySteps(Launcher.create(directory), clusterDirectory)
+                .runNodeCommand("coordinator-0", "--force-recovery")
+                .parseJson()
+                .required("id_floor")
+                .asLong();
     }
 
     /** Returns the id of the new file. */

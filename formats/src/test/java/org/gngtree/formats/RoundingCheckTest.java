@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that collapse in float32 are refused in every format, and values that only lose digits are not. */
 class RoundingCheckTest {
@@ -97,6 +98,28 @@ class RoundingCheckTest {
     void refusesIntegersThatCollideAfterManyOthers() {
         double[] values = IntStream.rangeClosed(0, 50_000)
                 .mapToDouble(row -> row < 50_000 ? 1.7e9 + 128 * row : 1.7e9 + 128 * 40_000 + 1)
+                .toArray();
+
+        assertThatThrownBy(() -> readValues("a.csv", "%s", values)).hasMessageContaining("--allow-rounding");
+    }
+
+    @Test
+    void refusesFractionsThatCollideInAdjacentRows() {
+        checkCollidingFractions(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K8: fractions are compared only within a batch of rows",
+            withExceptions = AssertionError.class)
+    void refusesFractionsThatCollideInDistantRows() {
+        checkCollidingFractions(ROW_COUNT / 2);
+    }
+
+    /** Each value differs by 0.01 from the one that is {@code rowDistance} rows away, and float32 merges the two. */
+    private void checkCollidingFractions(int rowDistance) {
+        double[] values = IntStream.range(0, ROW_COUNT)
+                .mapToDouble(row -> row / rowDistance % 2 == 0 ? 1e6 + row + 0.01 : 1e6 + row - rowDistance + 0.02)
                 .toArray();
 
         assertThatThrownBy(() -> readValues("a.csv", "%s", values)).hasMessageContaining("--allow-rounding");

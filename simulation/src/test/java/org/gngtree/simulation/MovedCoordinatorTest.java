@@ -12,8 +12,10 @@ import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators restart, and no worker knows the address of any of them. */
 class MovedCoordinatorTest {
@@ -37,6 +39,22 @@ class MovedCoordinatorTest {
             // A status read, like a write, is refused until half of the workers have called the leader.
             assertThat(scripted.client.callNode(scripted.cluster.getNode("coordinator-0"), ClusterApi::listDatasets))
                     .isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K175: the leader no longer polls a timed-out worker once half of the workers have called it")
+    void lateWorkerFindsTheLeader() {
+        scripted.runUnchecked(() -> {
+            scripted.convergence.awaitNodes();
+            SimulatedNode worker = scripted.cluster.getNode("worker-0");
+            worker.getMachine().killProcess();
+            scripted.client.sleep(Duration.ofMinutes(1));
+            hasOutdatedAddresses = true;
+
+            scripted.cluster.startNode(worker);
+
+            scripted.convergence.awaitNodes();
         });
     }
 

@@ -18,12 +18,17 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.runtime.RequestContext;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.fault.FaultKind;
+import org.gngtree.simulation.fault.Faults;
 import org.gngtree.simulation.runtime.SimulatedDisk;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats requests after the state has changed, as an attempt does that has waited in a paused node. */
 class RepeatedRequestTest {
@@ -132,6 +137,41 @@ class RepeatedRequestTest {
                     List.of(api -> api.commitImport(importId, 0), api -> api.commitImport(importId, 2)),
                     ErrorCode.CONFLICT);
             client.runWithRetries("commit", api -> api.commitImport(importId, 1));
+        });
+    }
+
+    @Test
+    void delayedWriteUndoesNoLaterOne() {
+        checkDelayedWrite("key");
+    }
+
+    @Test
+    @ExpectedToFail("K14: a delayed write without an idempotency key equals a new one")
+    void delayedWriteWithoutAKeyUndoesNoLaterOne() {
+        checkDelayedWrite(null);
+    }
+
+    private void checkDelayedWrite(@Nullable String key) {
+        scripted.runUnchecked(() -> {
+            createVersion();
+            Tasks tasks = new Tasks(scripted.cluster.getClientProcess());
+            SimulatedNode pausedNode = scripted.cluster.getNode("worker-0");
+            SimulatedNode otherNode = scripted.cluster.getNode("worker-1");
+            Runnable resume = new Faults(scripted.cluster)
+                    .injectFault(FaultKind.PAUSE, pausedNode)
+                    .orElseThrow();
+            var delayedWrite = tasks.forkTask(() -> client.callNode(pausedNode, api -> api.setRetention("d", 1, key)));
+            client.callNode(otherNode, api -> api.setRetention("d", 1, key));
+            client.callNode(otherNode, api -> api.setRetention("d", 3, "later"));
+
+            resume.run();
+
+            assertThat(tasks.awaitDone(delayedWrite, Duration.ofMinutes(1))).isTrue();
+            assertThat(scripted.cluster
+                            .getCommittedCatalog()
+                            .requireDataset("d")
+                            .retainedVersionCount())
+                    .isEqualTo(3);
         });
     }
 

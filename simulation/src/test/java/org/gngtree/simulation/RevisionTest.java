@@ -20,6 +20,7 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The dataset has one version of revision 1. */
 class RevisionTest {
@@ -94,13 +95,20 @@ class RevisionTest {
         runScenario(() -> {
             scripted.importer.uploadDistinctRows(10);
             awaitPauseBetweenHeartbeats();
-            long fileId = scripted.dataset.getInput().getFiles().getLast().id();
-            client.callNode(coordinator, api -> api.removeFile(DATASET, fileId));
-            assertThat(runQuery(coordinator, QUERY).revision()).isEqualTo(3);
-            cluster.listNodes(node -> !node.isWorker())
-                    .forEach(node -> node.getMachine().cutPower());
+            checkLossOfTheCoordinatorsAfterACommit();
+        });
+    }
 
-            assertThat(runQuery(worker, QUERY.withMinRevision(3L)).revision()).isEqualTo(3);
+    /** The delay stands for the two round trips in which the workers fetch a new revision. */
+    @Test
+    @ExpectedToFail("K613: a coordinator answers with a revision that no worker has fetched yet")
+    void revisionOutlivesCoordinatorsThatFailBeforeAWorkerHasFetchedIt() {
+        runScenario(() -> {
+            scripted.importer.uploadDistinctRows(10);
+            Stream.of("leader.sync", "catalog.fetch")
+                    .forEach(method -> cluster.getNetwork()
+                            .delayCalls(name -> name.startsWith("worker"), method, Duration.ofSeconds(1)));
+            checkLossOfTheCoordinatorsAfterACommit();
         });
     }
 
@@ -115,6 +123,16 @@ class RevisionTest {
                             .revision())
                     .isEqualTo(2);
         });
+    }
+
+    private void checkLossOfTheCoordinatorsAfterACommit() {
+        long fileId = scripted.dataset.getInput().getFiles().getLast().id();
+        client.callNode(coordinator, api -> api.removeFile(DATASET, fileId));
+        assertThat(runQuery(coordinator, QUERY).revision()).isEqualTo(3);
+        cluster.listNodes(node -> !node.isWorker())
+                .forEach(node -> node.getMachine().cutPower());
+
+        assertThat(runQuery(worker, QUERY.withMinRevision(3L)).revision()).isEqualTo(3);
     }
 
     /** Returns at the start of the longest interval in which no worker sends a heartbeat. */

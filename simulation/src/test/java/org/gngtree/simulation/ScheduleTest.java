@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fails leaders and moves their clocks around the due times of a schedule that runs every five minutes. */
 class ScheduleTest {
@@ -172,6 +173,19 @@ class ScheduleTest {
             sleepUntil(dueTime.plus(RECOVERY_TIME));
             scripted.importer.appendRows(100);
             jumpClocks(PERIOD.negated());
+            assertCommittedRuns(dueTime);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K29: clocks that are set back and pass a due time again equal clocks that were ahead")
+    void runsOnceWhenAllClocksStayBehindDuringAnImport() {
+        runWithSchedule(dueTime -> {
+            sleepUntil(dueTime.plus(RECOVERY_TIME));
+            Duration offset = RECOVERY_TIME.multipliedBy(2);
+            cluster.getNodes().forEach(node -> node.getMachine().setWallClockOffset(-offset.toMillis()));
+            scripted.importer.appendRows(100);
+            sleepUntil(dueTime.plus(offset).plus(RECOVERY_TIME));
             assertCommittedRuns(dueTime);
         });
     }

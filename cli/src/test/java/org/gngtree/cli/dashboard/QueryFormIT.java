@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The query form must search what it shows, and show an answer only beside the query that produced it. */
 class QueryFormIT extends DashboardFixture {
@@ -317,6 +318,17 @@ class QueryFormIT extends DashboardFixture {
                 createRefusalTest("sqrt(4), exp(1)", "contains 'sqrt(4)'"),
                 createRefusalTest("exp([4, 1])", "contains 'exp([4'"),
                 createRefusalTest("[1, 2", "contains '[1'"));
+    }
+
+    @Test
+    @ExpectedToFail("K255: at dimension 2, one number with a decimal comma equals two integers")
+    void refusesOneNumberWithADecimalComma() throws InterruptedException {
+        openForm();
+        browser.pasteText("[name=vector]", "1,5");
+        browser.clickElement("#query-form .primary");
+        Browser.waitUntil(() -> !browser.listTexts("#answer").contains("Searching…"));
+
+        assertThat(api.queries).isEmpty();
     }
 
     @Test
