@@ -141,6 +141,18 @@ def test_dataset_without_names_accepts_named_columns_once_they_are_listed(new_da
     assert read_rows(new_dataset) == [[1, 2, 3], [2.5, 3.5, 1.5], [2.5, 3.5, 1.5]]
 
 
+def test_list_columns_keep_their_lengths(new_dataset):
+    frame = pd.DataFrame({"a": [[0.5, 1.5]], "b": [[2.5]]})
+    shifted = pd.DataFrame({"a": [3.5], "b": [[4.5, 5.5]]})
+    assert new_dataset.import_rows(frame, vector_columns=["a", "b"]).column_lengths == (2, 1)
+
+    with pytest.raises(gngtree.ApiError, match="1 values in the vector column 'a', but it has 2"):
+        new_dataset.import_rows(shifted)
+    with pytest.raises(ValueError, match=r"lengths \[1, 2\], but \[2, 1\]"):
+        new_dataset.search(shifted, 1)
+    assert new_dataset.import_rows(frame[["b", "a"]]).row_count == 2
+
+
 def test_vector_columns_cannot_contradict_the_schema(new_dataset):
     new_dataset.import_rows(create_frame(["x", "y", "z"]))
 

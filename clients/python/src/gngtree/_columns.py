@@ -42,6 +42,7 @@ class BoundRows(NamedTuple):
     label_column: str | None = None
     labels: list[Any] | None = None
     attributes: Sequence[tuple[str, Any]] = ()
+    column_lengths: Sequence[int] = ()
 
 
 def bind_rows(rows: ArrayLike, options: ColumnOptions, find_status: Callable[[], DatasetStatus | None]) -> BoundRows:
@@ -84,11 +85,11 @@ def bind_rows(rows: ArrayLike, options: ColumnOptions, find_status: Callable[[],
     vector_columns = options.vector_columns or _select_vector_columns(
         "rows", table, names, other_indexes, status, options.allow_integer_columns
     )
-    vectors = _read_vectors("rows", table, names, vector_columns, other_indexes)
+    vectors, lengths = _read_vectors("rows", table, names, vector_columns, other_indexes)
     if not label_indexes:
-        return BoundRows(vectors, vector_columns, attributes=attributes)
+        return BoundRows(vectors, vector_columns, attributes=attributes, column_lengths=lengths)
     labels = [str(label) if type(label) is int else label for label in table.read_column(label_indexes[0]).tolist()]
-    return BoundRows(vectors, vector_columns, label_column, labels, attributes)
+    return BoundRows(vectors, vector_columns, label_column, labels, attributes, lengths)
 
 
 def _select_attribute_names(options: ColumnOptions, status: DatasetStatus | None) -> list[str]:
@@ -112,7 +113,12 @@ def bind_queries(
     other_keys = {_normalize_name(text) for text in other_names if text is not None}
     other_indexes = [index for index, text in enumerate(table.names) if _normalize_name(text) in other_keys]
     vector_columns = _select_vector_columns(name, table, table.names, other_indexes, status, False)
-    vectors = _read_vectors(name, table, table.names, vector_columns, other_indexes)
+    vectors, lengths = _read_vectors(name, table, table.names, vector_columns, other_indexes)
+    if lengths and status.column_lengths and lengths != status.column_lengths:
+        raise ValueError(
+            f"the columns {list(vector_columns)} of {name} have the lengths {list(lengths)},"
+            f" but {list(status.column_lengths)} in dataset {status.name!r}"
+        )
     return check_array(name, vectors[0] if table.is_single_row else vectors, *allowed_axis_counts)
 
 
@@ -148,23 +154,26 @@ def _select_vector_columns(
 
 def _read_vectors(
     name: str, table: Table, names: Sequence[str], vector_columns: Sequence[str], other_indexes: list[int]
-) -> NDArray[Any]:
+) -> tuple[NDArray[Any], tuple[int, ...]]:
+    """Also returns the length of each column, unless the dimension implies it."""
     indexes = _find_columns(name, names, vector_columns)
     if invalid_names := [table.names[index] for index in indexes if re.fullmatch(r"_\d+", table.names[index])]:
         raise ValueError(
             f"the columns {invalid_names} of {name} have lost their names, as in itertuples; pass the data frame"
         )
     matrix = table.read_columns(indexes)
+    lengths: tuple[int, ...] = ()
     if any(is_list_column(column) for column in matrix.T):
         parts = [_stack_lists(name, text, column) for text, column in zip(vector_columns, matrix.T, strict=True)]
         matrix = parts[0] if len(parts) == 1 else np.column_stack(parts)
+        lengths = tuple(1 if part.ndim == 1 else part.shape[1] for part in parts) if len(parts) > 1 else ()
     vectors = check_array(name, matrix, 2)
     if vectors.shape[1] == len(indexes):
         vectors = mark_inexact_integers(vectors, lambda axis: table.read_column(indexes[axis]))
     used_indexes = {*indexes, *other_indexes}
     if omitted_names := [text for index, text in enumerate(names) if index not in used_indexes]:
         warnings.warn(f"the columns {omitted_names} of {name} are not in the schema, and are omitted", stacklevel=1)
-    return vectors
+    return vectors, lengths
 
 
 def _stack_lists(name: str, column_name: str, column: NDArray[Any]) -> NDArray[Any]:

@@ -152,6 +152,7 @@ class Dataset:
             allow_rounding,
             typed_attributes,
             replace_by,
+            bound.column_lengths,
         )
         status = import_rows(
             self._caller, self._path, bound.vectors, bound.labels if labels is None else labels, options

@@ -43,6 +43,7 @@ class ImportOptions(NamedTuple):
     allow_rounding: bool
     attributes: Sequence[AttributeColumn] = ()
     replace_by: str | None = None
+    column_lengths: Sequence[int] = ()
 
 
 def import_rows(
@@ -60,6 +61,7 @@ def import_rows(
         "dimension": rows.shape[1],
         "expected_row_count": len(rows),
         "column_names": options.column_names,
+        **({"column_lengths": list(options.column_lengths)} if options.column_lengths else {}),
         "label_column": options.label_column,
         "attribute_columns": [column.get_definition() for column in options.attributes] or None,
         "normalized": options.normalize,

@@ -24,6 +24,7 @@ class DatasetStatus:
 
     `generation` is greater than that of any deleted dataset that had the same name and any rows.
     `column_names` are the vector columns of the schema, and are empty if its axes are known by position only.
+    `column_lengths` counts the values in each of them, if there are several and one is a list.
     `attribute_columns` holds the name and the type of each attribute: "string", "integer" or "date".
     `revision` grows with each import, file removal and deletion, and never decreases for a dataset name.
     `deleted_row_count` counts the rows that an import with `replace_by` has deleted.
@@ -45,6 +46,7 @@ class DatasetStatus:
     unindexed_row_count: int = 0
     deleted_row_count: int | None = None
     rolled_back_to: int | None = None
+    column_lengths: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,7 @@ def parse_dataset_status(reply: JsonObject) -> DatasetStatus:
     versions = tuple(Version(**_select_fields(Version, version)) for version in reply["versions"])
     attributes = tuple((column["name"], column["type"]) for column in reply.get("attribute_columns", ()))
     tuples = {"versions": versions, "attribute_columns": attributes, "column_names": tuple(reply["column_names"])}
+    tuples["column_lengths"] = tuple(reply.get("column_lengths", ()))
     return DatasetStatus(**_select_fields(DatasetStatus, reply | tuples))
 
 

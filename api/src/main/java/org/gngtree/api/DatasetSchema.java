@@ -1,12 +1,15 @@
 package org.gngtree.api;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +22,16 @@ import org.jspecify.annotations.Nullable;
  * @param labelColumn null if the rows have no labels, or labels that come from no named column
  * @param attributeColumns in a dataset, this list only grows at its end. Rows of an import that lacks a column have null in it.
  * @param normalized whether every row is scaled to length 1
+ * @param columnLengths the number of values in each of {@code vectorColumns}, if there are several and one is a list. Also null until an
+ *     import states them at feature level 2
  */
 public record DatasetSchema(
         int dimension,
         List<String> vectorColumns,
         @Nullable String labelColumn,
         List<AttributeDefinition> attributeColumns,
-        boolean normalized) {
+        boolean normalized,
+        @Nullable List<Integer> columnLengths) {
     public static final int MAX_ATTRIBUTE_COUNT = 32;
     public static final int MAX_NAME_LENGTH = 1024;
 
@@ -34,9 +40,25 @@ public record DatasetSchema(
 
     private static final int MAX_LISTED_NAME_COUNT = 24;
 
+    @JsonCreator
     public DatasetSchema {
+        columnLengths = columnLengths == null ? null : List.copyOf(columnLengths);
         vectorColumns = List.copyOf(vectorColumns);
         attributeColumns = List.copyOf(attributeColumns);
+    }
+
+    /** Creates a schema without column lengths. */
+    public DatasetSchema(
+            int dimension,
+            List<String> vectorColumns,
+            @Nullable String labelColumn,
+            List<AttributeDefinition> attributeColumns,
+            boolean normalized) {
+        this(dimension, vectorColumns, labelColumn, attributeColumns, normalized, null);
+    }
+
+    public DatasetSchema withColumnLengths(@Nullable List<Integer> lengths) {
+        return new DatasetSchema(dimension, vectorColumns, labelColumn, attributeColumns, normalized, lengths);
     }
 
     /** Returns the schema of a matrix: no names, and no normalization. */
@@ -56,10 +78,18 @@ public record DatasetSchema(
                 .findFirst();
     }
 
-    /** Throws {@link ErrorCode#INVALID_REQUEST} if the names exceed a limit, or an attribute's name is reserved or repeated. */
+    /** Throws {@link ErrorCode#INVALID_REQUEST} if the names exceed a limit, or an attribute's name is reserved or repeated, or the lengths do not fit. */
     public void checkNames() {
         if (vectorColumns.size() > dimension) {
             throw createRefusal("column_names has %d names, but the dimension is %d", vectorColumns.size(), dimension);
+        }
+        if (columnLengths != null
+                && (columnLengths.size() != vectorColumns.size()
+                        || columnLengths.stream().anyMatch(length -> length < 0)
+                        || columnLengths.stream().mapToLong(length -> length).sum() != dimension)) {
+            throw createRefusal(
+                    "column_lengths must have one length for each of the %d column_names, with the sum %d",
+                    vectorColumns.size(), dimension);
         }
         if (attributeColumns.size() > MAX_ATTRIBUTE_COUNT) {
             throw createRefusal(
@@ -100,6 +130,11 @@ public record DatasetSchema(
                     dataset, normalized ? "normalized" : "not normalized", normalized ? "with" : "without", normalized);
         }
         checkVectorColumns(imported.vectorColumns, dataset);
+        Optional<String> mismatch =
+                describeLengthMismatch(Objects.requireNonNullElse(imported.columnLengths, List.of()));
+        if (mismatch.isPresent()) {
+            throw createRefusal("the import has %s in dataset '%s'", mismatch.get(), dataset);
+        }
         if (labelColumn != null
                 && imported.labelColumn != null
                 && !normalizeName(labelColumn).equals(normalizeName(imported.labelColumn))) {
@@ -112,9 +147,23 @@ public record DatasetSchema(
                 vectorColumns.isEmpty() ? imported.vectorColumns : vectorColumns,
                 labelColumn == null ? imported.labelColumn : labelColumn,
                 mergeAttributes(imported.attributeColumns, dataset),
-                normalized);
+                normalized,
+                columnLengths == null ? imported.columnLengths : columnLengths);
         merged.checkNames();
         return merged;
+    }
+
+    /** Names the first vector column whose length differs in {@code lengths}, which would shift the axes. Only one length per column is comparable. */
+    public Optional<String> describeLengthMismatch(List<Integer> lengths) {
+        List<Integer> expected = columnLengths;
+        if (expected == null || expected.size() != lengths.size()) {
+            return Optional.empty();
+        }
+        return IntStream.range(0, lengths.size())
+                .filter(index -> !lengths.get(index).equals(expected.get(index)))
+                .mapToObj(index -> lengths.get(index) + " values in the vector column '" + vectorColumns.get(index)
+                        + "', but it has " + expected.get(index))
+                .findFirst();
     }
 
     /** Returns one line for users, such as {@code dimension 3; vector x, y, z; label name}. */

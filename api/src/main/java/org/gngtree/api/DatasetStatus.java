@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param rolledBackTo if a rollback has published the last version, the number under which its build first published it
  * @param matchedFiles in the reply to a commit, the files that it has skipped or that have replaced another; otherwise null
  * @param deletedRowCount in the reply to a commit with {@link ImportRequest#replaceBy}, the rows that it has deleted; otherwise null
+ * @param columnLengths see {@link DatasetSchema#columnLengths}
  */
 public record DatasetStatus(
         String name,
@@ -35,7 +36,8 @@ public record DatasetStatus(
         long unindexedRowCount,
         @Nullable Long rolledBackTo,
         @Nullable List<MatchedFile> matchedFiles,
-        @Nullable Long deletedRowCount) {
+        @Nullable Long deletedRowCount,
+        @Nullable List<Integer> columnLengths) {
 
     @JsonCreator
     public DatasetStatus {}
@@ -66,12 +68,13 @@ public record DatasetStatus(
                 0,
                 null,
                 null,
+                null,
                 null);
     }
 
     @JsonIgnore
     public DatasetSchema getSchema() {
-        return new DatasetSchema(dimension, columnNames, labelColumn, attributeColumns, normalized);
+        return new DatasetSchema(dimension, columnNames, labelColumn, attributeColumns, normalized, columnLengths);
     }
 
     public DatasetStatus withCommitResult(@Nullable List<MatchedFile> files, @Nullable Long deletedCount) {
@@ -91,7 +94,8 @@ public record DatasetStatus(
                 unindexedRowCount,
                 rolledBackTo,
                 files,
-                deletedCount);
+                deletedCount,
+                columnLengths);
     }
 
     /** A retained version. After a rollback, two versions have the same {@code buildId}. */

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts an import. {@code dimension}, {@code columnNames}, {@code normalized}, {@code labelColumn} and
+ * Starts an import. {@code dimension}, {@code columnNames}, {@code columnLengths}, {@code normalized}, {@code labelColumn} and
  * {@code attributeColumns} state its {@link DatasetSchema}, which must agree with the dataset's.
  *
  * @param expectedRowCount determines the chunk size and the reserved disk space; 0 if unknown
@@ -36,7 +36,8 @@ public record ImportRequest(
         @Nullable List<AttributeDefinition> attributeColumns,
         @Nullable Boolean replace,
         @Nullable Boolean skipRemoved,
-        @Nullable String replaceBy) {
+        @Nullable String replaceBy,
+        @Nullable List<Integer> columnLengths) {
     public static final int MAX_FILE_COUNT = 10_000;
     /** The upper limit of the JSON form of this request and of a {@link LoadRequest}, which has each path twice. */
     public static final int MAX_JSON_BYTES = 32 << 20;
@@ -72,6 +73,7 @@ public record ImportRequest(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -82,7 +84,8 @@ public record ImportRequest(
                 Objects.requireNonNullElse(columnNames, List.of()),
                 labelColumn,
                 Objects.requireNonNullElse(attributeColumns, List.of()),
-                Boolean.TRUE.equals(normalized));
+                Boolean.TRUE.equals(normalized),
+                columnLengths);
     }
 
     public ImportRequest withSchema(DatasetSchema schema) {
@@ -99,7 +102,8 @@ public record ImportRequest(
                 schema.attributeColumns(),
                 replace,
                 skipRemoved,
-                replaceBy);
+                replaceBy,
+                schema.columnLengths());
     }
 
     public ImportRequest withResumable(boolean isResumable) {
@@ -116,7 +120,8 @@ public record ImportRequest(
                 attributeColumns,
                 replace,
                 skipRemoved,
-                replaceBy);
+                replaceBy,
+                columnLengths);
     }
 
     public ImportRequest withFilePolicy(boolean replacesFiles, boolean skipsRemoved) {
@@ -133,7 +138,8 @@ public record ImportRequest(
                 attributeColumns,
                 replacesFiles,
                 skipsRemoved,
-                replaceBy);
+                replaceBy,
+                columnLengths);
     }
 
     public ImportRequest withReplaceBy(@Nullable String column) {
@@ -150,6 +156,7 @@ public record ImportRequest(
                 attributeColumns,
                 replace,
                 skipRemoved,
-                column);
+                column,
+                columnLengths);
     }
 }

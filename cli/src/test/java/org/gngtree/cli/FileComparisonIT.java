@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -114,17 +115,23 @@ class FileComparisonIT extends ImportFixture {
         assertRowCount(importNewFiles(), 1 + 3);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "K838: a file whose lists divide the dimension differently is appended",
-            withExceptions = AssertionError.class)
-    void fileWithOtherListLengthsIsRefused() throws IOException {
-        runImport(writeFile("first.jsonl", "{\"a\": [0.5, 1.5], \"b\": [2.5]}\n"), "--vector-column=a,b")
-                .assertSuccess();
+    @ParameterizedTest(name = "on workers: {0}")
+    @ValueSource(booleans = {false, true})
+    void fileWithOtherListLengthsIsRefused(boolean readsOnWorkers) throws IOException {
+        String option = "--on-workers=" + readsOnWorkers;
+        Path first = writeFile("first.jsonl", "{\"a\": [0.5, 1.5], \"b\": [2.5]}\n");
+        Path shifted = writeFile("second.jsonl", "{\"a\": [3.5], \"b\": [4.5, 5.5]}\n");
+        String refusal = "1 values in the vector column 'a', but it has 2";
+        runImport(first, shifted, "--vector-column=a,b", option).assertFailure(refusal);
+        runImport(first, "--vector-column=a,b", option).assertSuccess();
 
-        assertThat(runImport(writeFile("second.jsonl", "{\"a\": [3.5], \"b\": [4.5, 5.5]}\n"))
-                        .exitStatus())
-                .isNotZero();
+        runImport(shifted, option).assertFailure(refusal);
+
+        runCommand("export", "--output", directory.resolve("export")).assertSuccess();
+        client.deleteDataset(dataset, null);
+        runCommand("restore", directory.resolve("export")).assertSuccess();
+        runImport(shifted, option).assertFailure(refusal);
+        assertRowCount(runImport(writeFile("third.jsonl", "{\"b\": [3.5], \"a\": [4.5, 5.5]}\n"), option), 2);
     }
 
     /** Rows without a {@code fileName} get no digest. */

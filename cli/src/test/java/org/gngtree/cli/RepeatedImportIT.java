@@ -193,6 +193,7 @@ class RepeatedImportIT extends ImportFixture {
                     null,
                     null,
                     null,
+                    null,
                     null);
             String key = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(request)) + "-0";
             long importId = client.beginImport(dataset, request, key).id();

@@ -42,6 +42,7 @@ final class SchemaProposal {
                 return Optional.empty();
             }
             options.checkDimension(input.getLocation(), reader.getDimension());
+            options.checkColumnLengths(input.getLocation(), reader.listColumnLengths());
             FileColumns columns = reader.getColumns(options);
             Map<Integer, List<@Nullable Object>> samples = new TreeMap<>();
             List<AttributeDefinition> attributes =
@@ -78,10 +79,26 @@ final class SchemaProposal {
                     columns.vectorNames(),
                     columns.values().label(),
                     attributes,
-                    Boolean.TRUE.equals(options.normalizes()));
+                    Boolean.TRUE.equals(options.normalizes()),
+                    selectColumnLengths(reader.listColumnLengths(), columns, options.schema()));
             checkSchema(input.getLocation(), schema, options.schema());
             return Optional.of(schema);
         }
+    }
+
+    /** Returns {@code lengths} if the dimension does not imply them, and otherwise those of {@code stored}, which bind the later files. */
+    private static @Nullable List<Integer> selectColumnLengths(
+            List<Integer> lengths, FileColumns columns, @Nullable DatasetSchema stored) {
+        if (lengths.size() > 1
+                && lengths.size() == columns.vectorNames().size()
+                && lengths.stream().anyMatch(length -> length != 1)) {
+            return lengths;
+        }
+        return stored == null
+                        || stored.vectorColumns().size()
+                                != columns.vectorNames().size()
+                ? null
+                : stored.columnLengths();
     }
 
     /** Fills {@code samples}, whose keys are attribute indexes, and refuses a default vector with a column of integers. */

@@ -80,6 +80,7 @@ public record VectorFile(InputFile input, ReadOptions options, long rowCount, Li
         }
         try {
             options.checkDimension(location, reader.getDimension());
+            options.checkColumnLengths(location, reader.listColumnLengths());
             DatasetSchema schema = Objects.requireNonNull(options.schema());
             ValueColumns columns = reader.getColumns(options).values();
             if ((columns.label() == null) != (schema.labelColumn() == null)

@@ -106,7 +106,7 @@ class RepeatedRequestTest {
             client.runWithRetries("rollback", api -> api.rollBackDataset("d", 1, true, "key"));
             client.runWithRetries("remove", api -> api.removeFile("d", 1, "key"));
             ImportRequest explicitDefaults = new ImportRequest(
-                    2, 0, false, Map.of(), false, List.of(), false, true, null, List.of(), false, false, null);
+                    2, 0, false, Map.of(), false, List.of(), false, true, null, List.of(), false, false, null, null);
             client.runWithRetries("begin", api -> api.beginImport("d", explicitDefaults, "key"));
             client.runWithRetries(
                     "build", api -> api.submitBuild("d", createBuild(ExecutionPlan.RowFiles.ON_BUILDER), "first"));

@@ -63,9 +63,11 @@ final class ResumableImport {
         Map<String, String> fingerprintsByName = nameFingerprints(getName);
         names = List.copyOf(fingerprintsByName.keySet());
         request = createRequest(fingerprintsByName);
-        // A link may have another target on another machine, so the key contains none.
-        String keyPrefix = ContentDigest.digestText(READER_VERSION
-                + ApiJson.MAPPER.writeValueAsString(createRequest(nameFingerprints(InputFile::getAbsoluteLocation))));
+        // A link may have another target on another machine, so the key contains none. The files imply their column
+        // lengths.
+        ImportRequest keyedRequest = createRequest(nameFingerprints(InputFile::getAbsoluteLocation))
+                .withSchema(files.getSchema().withColumnLengths(null));
+        String keyPrefix = ContentDigest.digestText(READER_VERSION + ApiJson.MAPPER.writeValueAsString(keyedRequest));
         // A key stays bound to its import, so each closed import of these files uses up one number.
         int keyNumber = 0;
         do {

@@ -348,7 +348,8 @@ public record Catalog(
                         .map(Version::number)
                         .orElse(null),
                 null,
-                null);
+                null,
+                schema.columnLengths());
     }
 
     /** Returns the generation of dataset {@code name}: the id of its first file, which continues after a deletion. */

@@ -4,6 +4,7 @@ import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.Map;
+import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class RequiredLevels {
         return switch (value) {
             // The API's module cannot use the annotation.
             case ExecutionPlan plan when plan.standbyFilter() != null -> FeatureLevels.LEVEL_2;
+            case DatasetSchema schema when schema.columnLengths() != null -> FeatureLevels.LEVEL_2;
             case Record record -> findRecordLevel(record);
             case Map<?, ?> map -> findRequiredLevel(map.values());
             case Collection<?> elements ->

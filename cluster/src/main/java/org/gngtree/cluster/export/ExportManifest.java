@@ -61,9 +61,11 @@ record ExportManifest(
         return String.format(Locale.ROOT, "part-%07d-%s.parquet", index, exportTag);
     }
 
-    /** Returns the lowest format that can describe {@code files}, so that earlier releases restore what they can. */
-    static int selectFormat(List<ExportedFile> files) {
-        return files.stream().anyMatch(file -> file.state() != null) ? FORMAT_FILE_STATES : FORMAT_INITIAL;
+    /** Returns the lowest format that can describe {@code schema} and {@code files}, so that earlier releases restore what they can. */
+    static int selectFormat(DatasetSchema schema, List<ExportedFile> files) {
+        return schema.columnLengths() != null || files.stream().anyMatch(file -> file.state() != null)
+                ? FORMAT_FILE_STATES
+                : FORMAT_INITIAL;
     }
 
     byte[] toBytes() {

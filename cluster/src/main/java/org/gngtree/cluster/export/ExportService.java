@@ -125,7 +125,7 @@ public final class ExportService {
         }
         return RequestMemory.holdResult(
                 new ExportManifest(
-                                ExportManifest.selectFormat(files),
+                                ExportManifest.selectFormat(snapshot.schema(), files),
                                 tag,
                                 dataset,
                                 snapshot.pin().revision(),

@@ -89,7 +89,7 @@ public final class ImportService {
         // A key of catalog format 4 or older has no digest of these parameters.
         if (opened.state() == Import.State.OPEN
                 && opened.options().declaredSchema() == null
-                && !opened.getSchema().equals(request.getSchema())) {
+                && !opened.getSchema().equals(request.getSchema().withColumnLengths(null))) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     "the idempotency key was already used with other values of column_names or normalized");
@@ -314,14 +314,23 @@ public final class ImportService {
      * feature level, or the nodes of two releases would abort each other's imports.
      */
     private int getWorkerReaderVersion() {
-        // A lagging replica can have too low a level.
-        boolean hasLevel2 = catalogClient.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
-                || catalogClient.readLatest().resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
-        return hasLevel2 ? 3 : 2;
+        return hasLevel2(catalogClient) ? 3 : 2;
+    }
+
+    /** A lagging replica can have too low a level. */
+    private static boolean hasLevel2(CatalogClient client) {
+        return client.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                || client.readLatest().resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
+    }
+
+    /** Omits the column lengths of {@code schema} at feature level 1, where some nodes could not decode them. */
+    static DatasetSchema adaptToFeatureLevel(CatalogClient client, DatasetSchema schema) {
+        return schema.columnLengths() == null || hasLevel2(client) ? schema : schema.withColumnLengths(null);
     }
 
     private Import.Options validateOptions(ImportRequest request) {
         ImportLimits.validateList("column_names", request.columnNames());
+        ImportLimits.validateList("column_lengths", request.columnLengths());
         for (AttributeDefinition column : ImportLimits.validateList("attribute_columns", request.attributeColumns())) {
             Arguments.checkPresent("the name of each of attribute_columns", column.name());
             Arguments.checkPresent("the type of each of attribute_columns", column.type());
@@ -333,7 +342,7 @@ public final class ImportService {
         return new Import.Options(
                         request.expectedRowCount(),
                         !Boolean.FALSE.equals(request.resumable()),
-                        request.getSchema(),
+                        adaptToFeatureLevel(catalogClient, request.getSchema()),
                         getWorkerReaderVersion())
                 .withReplaceBy(request.replaceBy());
     }

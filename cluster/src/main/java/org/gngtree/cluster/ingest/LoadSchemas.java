@@ -168,6 +168,7 @@ final class LoadSchemas {
         try (MemoryBudget.Reservation reservation = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes)) {
             return sources.runRead(() -> VectorFiles.proposeSchema(
                             inputs, task.options(), limit.withReserver(reservation::tryGrowWithinTotal)))
+                    .map(schema -> ImportService.adaptToFeatureLevel(node.catalogClient(), schema))
                     .orElseThrow(() -> new ApiException(
                             ErrorCode.INVALID_REQUEST,
                             first.location() + ": has 0 rows, but row_count is " + first.rowCount()));

@@ -2,6 +2,7 @@ package org.gngtree.formats.reader;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.gngtree.api.DatasetSchema;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,8 @@ public record ReadOptions(
                 searchedSchema.vectorColumns(),
                 null,
                 List.of(),
-                Boolean.TRUE.equals(normalizes)));
+                Boolean.TRUE.equals(normalizes),
+                searchedSchema.columnLengths()));
     }
 
     public ReadOptions withSchema(@Nullable DatasetSchema newSchema) {
@@ -80,6 +82,15 @@ public record ReadOptions(
                     0,
                     "has dimension " + dimension + ", but the dataset or the first file has dimension "
                             + schema.dimension());
+        }
+    }
+
+    /** Refuses a table whose vector columns divide the dimension differently from the schema's. */
+    public void checkColumnLengths(String location, List<Integer> lengths) throws InvalidVectorFileException {
+        Optional<String> mismatch = schema == null ? Optional.empty() : schema.describeLengthMismatch(lengths);
+        if (mismatch.isPresent()) {
+            throw new InvalidVectorFileException(
+                    location, 0, "has " + mismatch.get() + " in the dataset or the first file");
         }
     }
 

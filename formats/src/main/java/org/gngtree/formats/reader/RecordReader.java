@@ -92,6 +92,11 @@ public abstract class RecordReader implements RowReader {
     }
 
     @Override
+    public final List<Integer> listColumnLengths() {
+        return Arrays.stream(firstColumnLengths).boxed().toList();
+    }
+
+    @Override
     public boolean fitsFloat32() {
         return false;
     }

@@ -27,6 +27,11 @@ public interface RowReader extends Closeable {
         return new FileColumns(options.listStoredNames(), ValueColumns.selectColumns(options, _ -> false), List.of());
     }
 
+    /** Returns the number of values in each vector column of a table. It is empty for a matrix. */
+    default List<Integer> listColumnLengths() {
+        return List.of();
+    }
+
     /** Describes what was omitted from the rows that were read or counted, apart from {@link FileColumns#omittedNames}. */
     default List<String> listMessages() {
         return List.of();

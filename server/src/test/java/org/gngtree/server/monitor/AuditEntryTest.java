@@ -41,7 +41,7 @@ class AuditEntryTest {
     @Test
     void recordsTheRowsThatACommitHasReplaced() {
         DatasetStatus status = new DatasetStatus(
-                "d", 2, 90, 2, List.of(), false, List.of(), 1, 5, 1, null, List.of(), 0, null, null, 7L);
+                "d", 2, 90, 2, List.of(), false, List.of(), 1, 5, 1, null, List.of(), 0, null, null, 7L, null);
 
         assertThat(formatResult(status)).isEqualTo("{'dataset':'d','revision':5,'deleted_row_count':7}");
     }

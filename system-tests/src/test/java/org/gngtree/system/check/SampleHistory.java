@@ -415,6 +415,7 @@ final class SampleHistory {
                 0,
                 null,
                 null,
+                null,
                 null);
     }
 
