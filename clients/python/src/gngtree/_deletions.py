@@ -40,11 +40,12 @@ class ErasureStatus:
     blocking_orphans: list[int]
     blocking_exports: list[int]
     blocking_imports: list[int]
+    omitted_directories: list[dict[str, str]]
 
 
 def fetch_erasure_status(caller: FailoverCaller, dataset_path: str) -> ErasureStatus:
     reply = caller.execute_request(Request("GET", f"{dataset_path}/erasure"))
-    reply.setdefault("blocking_imports", [])  # A node of release 0.5.0 omits it.
+    reply = {"blocking_imports": [], "omitted_directories": [], **reply}  # A node of release 0.5.0 omits them.
     return ErasureStatus(**{field.name: reply[field.name] for field in fields(ErasureStatus)})
 
 

@@ -15,6 +15,7 @@ import java.util.Objects;
  * @param blockingOrphans the ids of the imports and builds whose orphaned files may have such a row
  * @param blockingExports the open exports, during which no chunk can be replaced
  * @param blockingImports the open imports whose stored chunks may have a copy of such a row
+ * @param omittedDirectories the data directories that a worker has used, and now runs without
  */
 public record ErasureStatus(
         String dataset,
@@ -27,10 +28,15 @@ public record ErasureStatus(
         List<String> unreachableNodes,
         List<Long> blockingOrphans,
         List<Long> blockingExports,
-        List<Long> blockingImports) {
+        List<Long> blockingImports,
+        List<OmittedDirectory> omittedDirectories) {
 
-    /** A node of release 0.5.0 omits {@code blockingImports}. */
+    /** A node of release 0.5.0 omits {@code blockingImports} and {@code omittedDirectories}. */
     public ErasureStatus {
         blockingImports = Objects.requireNonNullElse(blockingImports, List.of());
+        omittedDirectories = Objects.requireNonNullElse(omittedDirectories, List.of());
     }
+
+    /** A data directory, with the path at which {@code node} last used it. */
+    public record OmittedDirectory(String node, String id, String path) {}
 }

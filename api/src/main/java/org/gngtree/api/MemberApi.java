@@ -26,6 +26,9 @@ public interface MemberApi {
         removeNode(node, false, idempotencyKey);
     }
 
+    /** {@code DELETE /v1/nodes/{name}/directories/{id}}: declares one of {@link ErasureStatus#omittedDirectories} destroyed. */
+    void removeDirectory(String worker, String directoryId, @Nullable String idempotencyKey);
+
     /** {@code POST /v1/nodes/{name}/admission}: readmits a removed node, and makes a running coordinator a voter. */
     void addNode(String node, @Nullable String idempotencyKey);
 }

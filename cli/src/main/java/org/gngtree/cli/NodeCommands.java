@@ -67,6 +67,19 @@ final class NodeCommands {
     }
 
     @Command(
+            name = "remove-directory",
+            description = "Declare an omitted data directory destroyed, so that erasures no longer wait for it.")
+    void removeDirectory(
+            @Parameters(paramLabel = "NAME", description = "The worker.") String name,
+            @Parameters(paramLabel = "ID", description = "The id that 'dataset erasure-status' shows.") String id,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            client.removeDirectory(name, id, null);
+            console.printResult(Map.of("removed", id));
+        }
+    }
+
+    @Command(
             name = "add",
             description = "Readmit a removed node, and make a running coordinator a voter.",
             footer = "Start the node afterwards. For a coordinator, the command waits for that start.")

@@ -218,6 +218,7 @@ class MonitoringIT {
             api.callOperation("readOrphanedRows", "", 404, "worker-0", "1-chunk-0-0", 0);
             api.callOperation("purgeOrphanedFiles", "", 200, importId);
             api.callOperation("setDraining", "", 204, "worker-0", false);
+            api.callOperation("removeDirectory", "", 404, "worker-0", "unknown");
             api.callOperation("removeNode", "", 404, "worker-9");
 
             assertThat(api.getUncalledOperations()).isEmpty();

@@ -45,6 +45,16 @@ public sealed interface MemberCalls extends MemberApi permits GngTreeClient {
     }
 
     @Override
+    default void removeDirectory(String worker, String directoryId, @Nullable String idempotencyKey) {
+        getConnection()
+                .executeCall(ApiCall.create(
+                                "DELETE",
+                                "/v1/nodes/" + ApiCall.encodeName(worker) + "/directories/"
+                                        + ApiCall.encodeName(directoryId))
+                        .withIdempotencyKey(idempotencyKey));
+    }
+
+    @Override
     default void addNode(String node, @Nullable String idempotencyKey) {
         getConnection()
                 .executeCall(ApiCall.create("POST", "/v1/nodes/" + ApiCall.encodeName(node) + "/admission")

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.storage.OrphanedFiles;
@@ -53,6 +55,17 @@ final class DataDirectories implements Closeable {
 
     List<Path> listBlobDirectories() {
         return directories.stream().map(DataDirectory::getBlobDirectory).toList();
+    }
+
+    /** Returns the absolute paths by id. A directory gets a new id if it has none, or is the copy of an earlier one. */
+    SortedMap<String, String> identifyDirectories() throws IOException {
+        SortedMap<String, String> paths = new TreeMap<>();
+        for (DataDirectory directory : directories) {
+            paths.put(
+                    directory.ensureId(paths.keySet()),
+                    directory.getPath().toAbsolutePath().toString());
+        }
+        return paths;
     }
 
     Disk openDisk() throws IOException {

@@ -8,8 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.gngtree.core.io.DurableFiles;
 import org.gngtree.server.config.PrivateFiles;
 import org.gngtree.server.config.VersionedJson;
 
@@ -18,6 +22,7 @@ public final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 1;
     private static final String IDENTITY_FILE = "identity.json";
     private static final String LOCK_FILE = "node.lock";
+    private static final String ID_PREFIX = "id-";
 
     private final Path path;
     private final FileChannel lockChannel;
@@ -83,6 +88,27 @@ public final class DataDirectory implements Closeable {
 
     void writeIdentity(UUID configuredId, String nodeName) throws IOException {
         VersionedJson.writeFile(path.resolve(IDENTITY_FILE), new Identity(FORMAT_VERSION, configuredId, nodeName));
+    }
+
+    /** Returns a durable id that is none of {@code usedIds}. It is the name of an empty file, which also fits a full disk. */
+    String ensureId(Set<String> usedIds) throws IOException {
+        Optional<Path> found = DurableFiles.listDirectory(path).stream()
+                .filter(file -> file.getFileName().toString().startsWith(ID_PREFIX))
+                .min(Comparator.naturalOrder());
+        Path file = path.resolve(ID_PREFIX + UUID.randomUUID());
+        if (found.isEmpty()) {
+            Files.createFile(file);
+        } else if (usedIds.contains(parseId(found.get()))) {
+            Files.move(found.get(), file);
+        } else {
+            file = found.get();
+        }
+        DurableFiles.syncPath(path);
+        return parseId(file);
+    }
+
+    private static String parseId(Path file) {
+        return file.getFileName().toString().substring(ID_PREFIX.length());
     }
 
     Path getPath() {

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -193,7 +194,8 @@ public final class NodeServer {
                         transport,
                         disk,
                         AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE)),
-                        identity),
+                        identity,
+                        log == null ? directories.identifyDirectories() : Collections.emptySortedMap()),
                 log);
         transport.setRegistrationCheck(clusterNode::isRegisteredAt);
         transport.setActiveLevel(clusterNode::getFeatureLevel);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.Disk;
@@ -42,6 +43,28 @@ class DataDirectoriesTest {
         assertThatThrownBy(() -> openDirectories("a", "link")).hasMessageContaining("link are the same");
         assertThatThrownBy(() -> openDirectories("a", "other")).hasMessageContaining("other belongs to worker-1");
         openDirectories("a").close();
+    }
+
+    @Test
+    void idFollowsAMovedDirectoryAndDiffersInACopy() throws IOException {
+        String id = identifyDirectories("a").firstKey();
+        Files.move(root.resolve("a"), root.resolve("b"));
+        assertThat(identifyDirectories("b", "a"))
+                .hasSize(2)
+                .containsEntry(id, root.resolve("b").toString());
+
+        Files.copy(
+                root.resolve("b/id-" + id),
+                Files.createDirectory(root.resolve("copy")).resolve("id-" + id));
+        SortedMap<String, String> paths = identifyDirectories("b", "copy");
+
+        assertThat(paths).hasSize(2).isEqualTo(identifyDirectories("copy", "b"));
+    }
+
+    private SortedMap<String, String> identifyDirectories(String... names) throws IOException {
+        try (DataDirectories directories = openDirectories(names)) {
+            return directories.identifyDirectories();
+        }
     }
 
     /** Returns whether the marker has survived the start, and creates it in directory {@code a}. */

@@ -57,6 +57,7 @@ class ErasureTest {
                             List.of(),
                             List.of(),
                             List.of(),
+                            List.of(),
                             List.of()));
             assertThat(scenario.findDeletedRows())
                     .anyMatch(name -> name.contains("-labels-"))

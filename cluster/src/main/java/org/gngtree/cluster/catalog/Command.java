@@ -17,6 +17,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(MemberCommands.InitializeReplicaCount.class),
     @JsonSubTypes.Type(MemberCommands.SetDraining.class),
     @JsonSubTypes.Type(MemberCommands.AddNode.class),
+    @JsonSubTypes.Type(MemberCommands.RemoveDirectory.class),
     @JsonSubTypes.Type(MemberCommands.RemoveNode.class),
     @JsonSubTypes.Type(MemberCommands.ChangeReplicas.class),
     @JsonSubTypes.Type(OrphanReport.RecordOrphanReports.class),

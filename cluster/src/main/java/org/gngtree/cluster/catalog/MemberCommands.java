@@ -1,7 +1,10 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -45,12 +48,17 @@ public final class MemberCommands {
                     editor.updateMemberChanges(changes -> changes.withExpiredDepartures(
                             changes.resolveExpiredDepartures().addGeneration(generation)));
                 }
+                SortedMap<String, String> directories =
+                        new TreeMap<>(previous == null ? Map.of() : previous.resolveDirectories());
+                directories.putAll(registration.resolveDirectories());
                 editor.putMember(new Member(
-                        registration.descriptor(),
-                        registration.taskSlotCount(),
-                        registration.maxSubtreeBytes(),
-                        previous != null && previous.draining(),
-                        registration.featureLevels()));
+                                registration.descriptor(),
+                                registration.taskSlotCount(),
+                                registration.maxSubtreeBytes(),
+                                previous != null && previous.draining(),
+                                registration.featureLevels(),
+                                null)
+                        .withDirectories(directories));
                 if (previous == null && editor.getBase().findEpoch().clusterId() != null) {
                     editor.putOrphanReport(registration.descriptor().name(), OrphanReport.JOINED);
                 }
@@ -158,6 +166,26 @@ public final class MemberCommands {
                                 + (excluded.isEmpty() ? "" : "start " + String.join(", ", excluded) + " or ")
                                 + "add a worker first");
             }
+        }
+    }
+
+    /** Removes one of {@link Member#directories}. A worker that still uses it, or does so again, registers it again. */
+    @SinceLevel(FeatureLevels.LEVEL_2)
+    public record RemoveDirectory(String key, String worker, String directoryId) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("directory-removal/" + key, "removing directory " + directoryId, () -> {
+                Member member = editor.getBase().requireMember(worker);
+                SortedMap<String, String> directories = new TreeMap<>(member.resolveDirectories());
+                if (directories.remove(directoryId) == null) {
+                    throw new ApiException(
+                            ErrorCode.NOT_FOUND,
+                            "node '" + worker + "' has no data directory with the id '" + directoryId + "'; it has "
+                                    + directories);
+                }
+                editor.putMember(member.withDirectories(directories));
+                return 0;
+            });
         }
     }
 

@@ -1,19 +1,33 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
 import java.util.Objects;
+import java.util.SortedMap;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link Member} that the node itself states. */
+/**
+ * The part of a {@link Member} that the node itself states.
+ *
+ * @param directories the paths of the data directories that a worker uses now, by id
+ */
 public record Registration(
         NodeDescriptor descriptor,
         int taskSlotCount,
         @Nullable Long maxSubtreeBytes,
-        @Nullable FeatureLevels featureLevels) {
+        @Nullable FeatureLevels featureLevels,
+
+        @SinceLevel(FeatureLevels.LEVEL_2) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        SortedMap<String, String> directories) {
     /** Describes a node that runs this program. */
     public Registration(NodeDescriptor descriptor, int taskSlotCount, @Nullable Long maxSubtreeBytes) {
-        this(descriptor, taskSlotCount, maxSubtreeBytes, FeatureLevels.SUPPORTED);
+        this(descriptor, taskSlotCount, maxSubtreeBytes, FeatureLevels.SUPPORTED, null);
+    }
+
+    SortedMap<String, String> resolveDirectories() {
+        return Objects.requireNonNullElse(directories, Collections.emptySortedMap());
     }
 
     public FeatureLevels resolveFeatureLevels() {
@@ -31,6 +45,9 @@ public record Registration(
                 && member.descriptor().equals(descriptor)
                 && member.taskSlotCount() == taskSlotCount
                 && Objects.equals(member.maxSubtreeBytes(), maxSubtreeBytes)
-                && Objects.equals(member.featureLevels(), featureLevels);
+                && Objects.equals(member.featureLevels(), featureLevels)
+                && member.resolveDirectories()
+                        .entrySet()
+                        .containsAll(resolveDirectories().entrySet());
     }
 }

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.erasure;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ErasureStatus;
+import org.gngtree.api.ErasureStatus.OmittedDirectory;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
@@ -34,11 +36,12 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.LostEdits;
 import org.gngtree.cluster.storage.OrphanedFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when the rows of an edit have left the disks. Once no listed chunk has one, no listed file derives from one either. It then asks every
- * node for the files that the catalog does not list, which include the garbage and the orphaned files. Those and the chunks of open imports
- * block the confirmation. Thread-safe.
+ * node for the files that the catalog does not list, which include the garbage and the orphaned files. Those, the chunks of open imports
+ * and the data directories that a worker runs without block the confirmation. Thread-safe.
  */
 public final class ErasureMonitor {
     static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -77,7 +80,8 @@ public final class ErasureMonitor {
             return;
         }
         SortedMap<String, UnlistedOwners> replies = surveyNodes(catalog);
-        if (replies.size() < catalog.members().size()) {
+        if (replies.size() < catalog.members().size()
+                || !listOmittedDirectories(replies).isEmpty()) {
             return;
         }
         Set<Long> ownerIds = Stream.concat(
@@ -169,7 +173,15 @@ public final class ErasureMonitor {
                 pendingEdits.isEmpty()
                         ? List.of()
                         : List.copyOf(dataset.input().edits().exports().keySet()),
-                streamOpenImportIds(catalog).filter(isBlocking).sorted().toList());
+                streamOpenImportIds(catalog).filter(isBlocking).sorted().toList(),
+                listOmittedDirectories(replies));
+    }
+
+    private static List<OmittedDirectory> listOmittedDirectories(SortedMap<String, UnlistedOwners> replies) {
+        return replies.values().stream()
+                .flatMap(owners -> Stream.ofNullable(owners.omittedDirectories))
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** The catalog lists the stored chunks of an open import, but no edit reaches them. */
@@ -211,7 +223,13 @@ public final class ErasureMonitor {
 
     private UnlistedOwners listLocalOwners(long revision) {
         Catalog catalog = node.catalogClient().awaitRevision(revision);
-        UnlistedOwners owners = new UnlistedOwners(new TreeSet<>(), new TreeSet<>());
+        List<OmittedDirectory> omitted = Stream.ofNullable(catalog.members().get(node.getName()))
+                .flatMap(member -> member.resolveDirectories().entrySet().stream())
+                .filter(entry -> !node.directories().containsKey(entry.getKey()))
+                .map(entry -> new OmittedDirectory(node.getName(), entry.getKey(), entry.getValue()))
+                .toList();
+        UnlistedOwners owners =
+                new UnlistedOwners(new TreeSet<>(), new TreeSet<>(), omitted.isEmpty() ? null : omitted);
         for (String name : store.listBlobFiles()) {
             if (!BlobNames.hasOnlyIds(name) && OrphanedFiles.findListedBlob(catalog, name) == null) {
                 (orphans.isMarked(name) ? owners.orphaned : owners.garbage).add(BlobNames.getOwnerId(name));
@@ -221,6 +239,15 @@ public final class ErasureMonitor {
         return owners;
     }
 
-    /** The owner ids of a node's unlisted files. */
-    private record UnlistedOwners(SortedSet<Long> garbage, SortedSet<Long> orphaned) {}
+    /**
+     * The owner ids of a node's unlisted files.
+     *
+     * @param omittedDirectories those whose files the node cannot list; null for none, and thus always below feature level 2
+     */
+    private record UnlistedOwners(
+            SortedSet<Long> garbage,
+            SortedSet<Long> orphaned,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<OmittedDirectory> omittedDirectories) {}
 }

@@ -54,9 +54,15 @@ public final class HeartbeatSender {
     private void sendHeartbeat(Heartbeat heartbeat) {
         node.catalogClient().sendHeartbeat(heartbeat);
         deliveryNanoTime = node.scheduler().getNanoTime();
+        boolean statesDirectories = node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
+                && !node.directories().isEmpty();
         node.catalogClient()
                 .registerNode(new Registration(
-                        node.self(), node.getTaskSlotCount(), node.settings().maxSubtreeBytes(), featureLevels));
+                        node.self(),
+                        node.getTaskSlotCount(),
+                        node.settings().maxSubtreeBytes(),
+                        featureLevels,
+                        statesDirectories ? node.directories() : null));
     }
 
     private Heartbeat answerPoll(String leaderAddress) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.membership;
 
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.UUID;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -21,6 +22,7 @@ public record NodeContext(
         NodeDescriptor self,
         ClusterSettings settings,
         ClusterIdentity identity,
+        SortedMap<String, String> directories,
         Scheduler scheduler,
         Tasks tasks,
         MemoryBudget memory,
@@ -50,6 +52,7 @@ public record NodeContext(
                 self,
                 settings,
                 runtime.identity(),
+                runtime.directories(),
                 scheduler,
                 tasks,
                 memory,

@@ -103,6 +103,16 @@ final class NodeMemberApi implements MemberApi {
     }
 
     @Override
+    public void removeDirectory(String worker, String directoryId, @Nullable String idempotencyKey) {
+        writes.submitRequest(
+                idempotencyKey,
+                key -> new MemberCommands.RemoveDirectory(key, worker, directoryId),
+                "remove-directory",
+                worker,
+                directoryId);
+    }
+
+    @Override
     public void addNode(String name, @Nullable String idempotencyKey) {
         Catalog catalog = catalogClient.readLatest();
         Member member = catalog.members().get(name);

@@ -80,8 +80,8 @@ class PlacementTest {
     @CsvSource({"8, false", "9, true"})
     void requiresNoReplicaInAZoneWithLessThanANinthOfTheWorkers(int otherWorkerCount, boolean expectedSpread) {
         List<Member> members = new ArrayList<>(createWorkers(otherWorkerCount, 2));
-        members.add(
-                new Member(new NodeDescriptor("worker-99", NodeRole.WORKER, "small", "", ""), 1, null, false, null));
+        members.add(new Member(
+                new NodeDescriptor("worker-99", NodeRole.WORKER, "small", "", ""), 1, null, false, null, null));
 
         assertThat(new Placement(members, 3).isSpread(List.of("worker-0", "worker-1", "worker-2")))
                 .isEqualTo(expectedSpread);
@@ -148,7 +148,7 @@ class PlacementTest {
         return IntStream.range(0, workerCount)
                 .mapToObj(index ->
                         new NodeDescriptor("worker-" + index, NodeRole.WORKER, "zone-" + index % zoneCount, "", ""))
-                .map(descriptor -> new Member(descriptor, 1, null, false, null))
+                .map(descriptor -> new Member(descriptor, 1, null, false, null, null))
                 .toList();
     }
 

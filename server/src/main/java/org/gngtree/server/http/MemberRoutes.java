@@ -26,6 +26,10 @@ final class MemberRoutes {
                         request -> api.removeNode(
                                 request.getString("name"),
                                 request.getFlag("abandon_orphaned_files"),
-                                request.getIdempotencyKey())));
+                                request.getIdempotencyKey())),
+                Route.createEmpty(
+                        "DELETE /v1/nodes/{name}/directories/{id}",
+                        request -> api.removeDirectory(
+                                request.getString("name"), request.getString("id"), request.getIdempotencyKey())));
     }
 }

@@ -105,6 +105,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/verify?version=2 | '' | 200 | verifyVersion["d",2]
                     GET /v1/node | '' | 200 | getNodeStatus
                     GET /v1/cluster | '' | 200 | getClusterStatus
+                    DELETE /v1/nodes/w/directories/d | '' | 204 | removeDirectory["w","d","key"]
                     POST /v1/nodes/w/admission | '' | 204 | addNode["w","key"]
                     PUT /v1/nodes/w/draining?enabled=true | '' | 204 | setDraining["w",true,"key"]
                     GET /v1/datasets/d/tree | '' | 200 | getTreeNode["d",null,null,null]
