@@ -13,8 +13,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
-/** Erases the only row of a file while one worker runs without the directory that has it, and searches what remains. */
+/** Deletes the only row of a file while one worker runs without the directory that has it, and searches what remains after the erasure. */
 class ErasureLimitsIT {
     private static final String FILE_NAME = "name-of-a-person.csv";
     private static final String LABEL = "label-of-a-person";
@@ -35,18 +36,26 @@ class ErasureLimitsIT {
         nodes.runCommand("dataset", "import", "rows", file.toString(), "--label-column=person");
         assertThat(findFiles("omitted", LABEL)).isNotEmpty();
         worker.destroyForcibly().waitFor();
-        nodes.startNode("worker", 1, "other");
+        Process replacement = nodes.startNode("worker", 1, "other");
         waitUntil(
                 "the worker has fetched the row",
                 () -> Files.exists(root.resolve("other"))
                         && !findFiles("other", LABEL).isEmpty());
         nodes.runCommand("dataset", "delete-rows", "rows", "--filter", "{\"label\": {\"eq\": \"" + LABEL + "\"}}");
+        awaitOmittedDirectory("omitted");
+
+        // A returning directory has its earlier id, and the one that has replaced it is omitted in turn.
+        replacement.destroyForcibly().waitFor();
+        nodes.startNode("worker", 1, "omitted");
+        awaitOmittedDirectory("other");
+        nodes.runCommand(
+                "node",
+                "remove-directory",
+                "worker-1",
+                getErasureStatus().at("/omitted_directories/0/id").asString());
         waitUntil(
                 "the row is erased",
-                () -> nodes.runCommand("dataset", "erasure-status", "rows")
-                                .get("pending_row_count")
-                                .asLong()
-                        == 0);
+                () -> getErasureStatus().get("pending_row_count").asLong() == 0);
     }
 
     @AfterAll
@@ -56,15 +65,12 @@ class ErasureLimitsIT {
 
     @Test
     void noDirectoryInUseHasTheRow() throws IOException {
-        for (String name : List.of("coordinator", "kept", "other")) {
+        for (String name : List.of("coordinator", "kept")) {
             assertThat(findFiles(name, LABEL)).isEmpty();
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K607: the erasure is confirmed although an omitted data directory has the row",
-            withExceptions = AssertionError.class)
     void noOmittedDirectoryHasTheRow() throws IOException {
         assertThat(findFiles("omitted", LABEL)).isEmpty();
     }
@@ -75,6 +81,18 @@ class ErasureLimitsIT {
             withExceptions = AssertionError.class)
     void noRaftFileHasTheFileName() throws IOException {
         assertThat(findFiles("coordinator/raft", FILE_NAME)).isEmpty();
+    }
+
+    private static void awaitOmittedDirectory(String name) throws Exception {
+        waitUntil(
+                "only directory " + name + " is omitted",
+                () -> getErasureStatus()
+                        .findValuesAsString("path")
+                        .equals(List.of(root.resolve(name).toString())));
+    }
+
+    private static JsonNode getErasureStatus() {
+        return nodes.runCommand("dataset", "erasure-status", "rows");
     }
 
     private static List<Path> findFiles(String directoryName, String text) throws IOException {
