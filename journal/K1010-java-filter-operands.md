@@ -11,6 +11,6 @@
 **The first fix was wrong.** It made the filter send `LEFT_THUMB`, on the assumption that 0.5.0 had stored that. But 0.5.0 gave imports and filters to the same mapper, and it was the import that had changed since.
 A second independent model tester showed that an unchanged program then deleted all its rows of 0.5.0 with `not_in`. It found the same for `LocalDateTime` and `OffsetDateTime`, whose texts [K894](K894-midnight-in-a-filter.md) had changed.
 
-An enum now has the text of 0.5.0 everywhere. No text is right for those timestamps: the old one differs from that of files, and the new one from the stored rows. So the client refuses them, except for a date column of an import.
+An enum then had the text of 0.5.0 everywhere, until it was [refused too](K1091-enum-text.md). No text is right for those timestamps: the old one differs from that of files, and the new one from the stored rows. So the client refuses them, except for a date column of an import.
 
 **Test.** `FilterOperandTest`.

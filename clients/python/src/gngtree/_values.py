@@ -85,7 +85,7 @@ def encode_value(value: object, describe_location: Callable[[], str], type_name:
 
 
 def _format_timestamp(value: datetime.datetime) -> str:
-    """Returns the text of Java's Instant, which sorts by time. A timestamp without a zone counts as one in UTC."""
+    """Returns the text of Java's Instant. A timestamp without a zone counts as one in UTC."""
     has_zone = value.utcoffset() is not None
     time = value.astimezone(datetime.timezone.utc).replace(tzinfo=None) if has_zone else value
     text = time.isoformat(timespec="seconds")

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException} whose message completes "the value ...". See journal/one-value-conversion.md.
  */
 public final class AttributeScalars {
+    /** A float of this magnitude can stand for several integers. */
+    public static final double MIN_INEXACT_FLOAT = 0x1p53;
+
     /** pandas writes an integer column with nulls as floats. Leading zeros mark an identifier, which must keep them. */
     private static final Pattern INTEGER = Pattern.compile("(0|-?[1-9]\\d*)(\\.0)?");
 
@@ -56,8 +59,12 @@ public final class AttributeScalars {
                 || value instanceof UUID) {
             return value.toString();
         } else if (value instanceof Enum) {
-            // Release 0.5.0 has stored this text, which is in snake case.
-            return ApiJson.MAPPER.convertValue(value, String.class);
+            // The snake case that release 0.5.0 has stored differs from the text of files, and merges some constants.
+            throw createRefusal(
+                    value,
+                    "an enum constant, whose text is ambiguous; pass its name(), or '"
+                            + ApiJson.MAPPER.convertValue(value, String.class)
+                            + "' for rows that the client of release 0.5.0 has stored");
         } else if (value instanceof LocalDateTime time) {
             return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : time;
         } else if (value instanceof OffsetDateTime time) {
@@ -104,13 +111,18 @@ public final class AttributeScalars {
             return decimal.stripTrailingZeros().scale() > 0 ? decimal : normalizeNumber(decimal.toBigInteger());
         }
         double value = number.doubleValue();
-        if (Math.abs(value) >= 0x1p53) {
-            throw createRefusal(
-                    number, "a float of 2^53 or more, which may have lost digits; write integers or strings");
-        } else if (Double.isNaN(value)) {
+        checkExactFloat(number, value);
+        if (Double.isNaN(value)) {
             return null;
         }
         return value == Math.rint(value) ? (Object) (long) value : number;
+    }
+
+    private static void checkExactFloat(Object original, double value) {
+        if (Math.abs(value) >= MIN_INEXACT_FLOAT) {
+            throw createRefusal(
+                    original, "a float of 2^53 or more, which may have lost digits; write integers or strings");
+        }
     }
 
     /** A timestamp with a zone is written in UTC, also at midnight, so that the texts sort by time. */
@@ -130,7 +142,11 @@ public final class AttributeScalars {
     private static long parseInteger(String text) {
         Matcher parts = INTEGER.matcher(text);
         try {
-            return Long.parseLong(parts.matches() ? parts.group(1) : "");
+            long integer = Long.parseLong(parts.matches() ? parts.group(1) : "");
+            if (parts.group(2) != null) {
+                checkExactFloat(text, (double) integer);
+            }
+            return integer;
         } catch (NumberFormatException exception) {
             throw createRefusal(text, "expected a 64-bit integer without leading zeros");
         }

@@ -59,6 +59,19 @@ class AttributeValuesTest {
                 .containsExactly("A17", text, parsedValue == null ? "" : parsedValue);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"9007199254740992.0", "-9123456789012344.0"})
+    void floatTextThatMayHaveLostDigitsIsRefused(String text) throws IOException {
+        InputFile input = writeText("a.csv", "x,key\n0.5,9007199254740991.0\n1.5," + text + "\n");
+
+        for (ReadOptions options : List.of(
+                selectAttributes("key"),
+                setParsesValues(selectAttributes("key:integer"), true),
+                setParsesValues(selectAttributes("key:string"), true))) {
+            assertThatThrownBy(() -> readAttributes(input, options)).hasMessageContainingAll("(line 3)", "2^53");
+        }
+    }
+
     @Test
     void quotesAreTrackedBetweenRunsOfSpaces() throws IOException {
         InputFile input = writeText("a.txt", "x   a   b\n0.5   \"NA\"   NA\n");

@@ -184,7 +184,7 @@ public final class FilterParser {
                                         : "the dataset has " + schema.attributeColumns()))));
     }
 
-    private Condition parseCondition(ColumnSelector column, String operatorName, JsonNode operand, String columnPath) {
+    private RowFilter parseCondition(ColumnSelector column, String operatorName, JsonNode operand, String columnPath) {
         countCondition();
         String path = columnPath + "." + operatorName;
         Operator operator = switch (operatorName) {
@@ -204,7 +204,13 @@ public final class FilterParser {
                 throw createInvalid(columnPath + ": operator '" + shortenText(operatorName)
                         + "' is unknown; the operators are " + OPERATOR_NAMES);
         };
-        return new Condition(column, operator, parseOperands(column.type(), operatorName, operand, path));
+        RowFilter condition =
+                new Condition(column, operator, parseOperands(column.type(), operatorName, operand, path));
+        return column.type() == AttributeType.STRING && operand.isString() && operator != Operator.IN
+                ? TimestampBound.parseText(operand.stringValue())
+                        .map(bound -> bound.createFilter(column, operator))
+                        .orElse(condition)
+                : condition;
     }
 
     private AttributeColumn parseOperands(AttributeType type, String operatorName, JsonNode operand, String path) {

@@ -24,11 +24,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A Java value must select the rows that were imported with it, since {@code not_in} otherwise deletes them. */
 class FilterOperandTest {
     static Stream<Object> listStoredValues() {
-        return Stream.of(DayOfWeek.MONDAY, 'c', new StringBuilder("text"), new UUID(1, 2), Instant.EPOCH, 7.0);
+        return Stream.of('c', new StringBuilder("text"), new UUID(1, 2), Instant.EPOCH, 7.0);
     }
 
     static Stream<Object> listRefusedValues() {
         return Stream.of(
+                DayOfWeek.MONDAY,
                 new Date(0),
                 new byte[] {1},
                 Optional.of("a"),
@@ -53,11 +54,6 @@ class FilterOperandTest {
         assertThatThrownBy(() -> Filter.createEqual("column", value))
                 .isInstanceOf(ApiException.class)
                 .hasMessageContaining("a value of the filter is");
-    }
-
-    @Test
-    void enumConstantKeepsTheTextOfRelease050() {
-        assertThat(Filter.createEqual("day", DayOfWeek.MONDAY)).hasToString("{\"day\":{\"eq\":\"monday\"}}");
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.gngtree.formats.reader;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.gngtree.api.AttributeScalars;
 import org.gngtree.core.attributes.InvalidValueException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,15 @@ public record AmbiguousText(String text, @Nullable String parsedValue) {
         } else if (BOOLEANS.contains(text)) {
             return resolveText(text, text.toLowerCase(Locale.ROOT), options);
         }
-        return text.endsWith("0") && INTEGRAL_NUMBER.matcher(text).matches()
-                ? resolveText(text, text.substring(0, text.length() - 2), options)
-                : text;
+        if (!text.endsWith("0") || !INTEGRAL_NUMBER.matcher(text).matches()) {
+            return text;
+        }
+        String digits = text.substring(0, text.length() - 2);
+        double number = Double.parseDouble(digits);
+        // The conversion refuses such a float, unless its column is not stored.
+        return Boolean.TRUE.equals(options.parsesValues()) && Math.abs(number) >= AttributeScalars.MIN_INEXACT_FLOAT
+                ? (Object) number
+                : resolveText(text, digits, options);
     }
 
     InvalidValueException createRefusal() {
