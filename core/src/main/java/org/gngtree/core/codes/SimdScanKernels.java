@@ -54,17 +54,23 @@ final class SimdScanKernels implements ScanKernels {
 
     @Override
     public void rotateVector(float[] weights, float[] vector, int firstAxis, int endAxis, float[] rotated) {
-        for (int output = 0; output < endAxis - firstAxis; output += 2 * FLOAT_COUNT) {
-            FloatVector low = FloatVector.zero(FLOATS);
-            FloatVector high = low;
+        for (int output = 0; output < endAxis - firstAxis; output += 4 * FLOAT_COUNT) {
+            FloatVector sum0 = FloatVector.zero(FLOATS);
+            FloatVector sum1 = sum0;
+            FloatVector sum2 = sum0;
+            FloatVector sum3 = sum0;
             for (int axis = firstAxis; axis < endAxis; axis++) {
                 FloatVector value = FloatVector.broadcast(FLOATS, vector[axis]);
                 int offset = axis * GROUP_AXIS_COUNT + output;
-                low = value.fma(FloatVector.fromArray(FLOATS, weights, offset), low);
-                high = value.fma(FloatVector.fromArray(FLOATS, weights, offset + FLOAT_COUNT), high);
+                sum0 = value.fma(FloatVector.fromArray(FLOATS, weights, offset), sum0);
+                sum1 = value.fma(FloatVector.fromArray(FLOATS, weights, offset + FLOAT_COUNT), sum1);
+                sum2 = value.fma(FloatVector.fromArray(FLOATS, weights, offset + 2 * FLOAT_COUNT), sum2);
+                sum3 = value.fma(FloatVector.fromArray(FLOATS, weights, offset + 3 * FLOAT_COUNT), sum3);
             }
-            low.intoArray(rotated, firstAxis + output);
-            high.intoArray(rotated, firstAxis + output + FLOAT_COUNT);
+            sum0.intoArray(rotated, firstAxis + output);
+            sum1.intoArray(rotated, firstAxis + output + FLOAT_COUNT);
+            sum2.intoArray(rotated, firstAxis + output + 2 * FLOAT_COUNT);
+            sum3.intoArray(rotated, firstAxis + output + 3 * FLOAT_COUNT);
         }
     }
 
