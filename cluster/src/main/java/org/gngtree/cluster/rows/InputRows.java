@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -67,6 +68,11 @@ public final class InputRows {
         this.recentCatalogs = recentCatalogs;
         latencies = new WorkerLatencies(node.scheduler(), MEASURE_HEDGE);
         largeRoundPermits = new Semaphore(node.scheduler().getCoreCount(), /* fair= */ true);
+    }
+
+    /** Applies {@link WorkerLatencies#detectOverloadWith} to the small measurements. */
+    public void detectOverloadWith(BooleanSupplier condition) {
+        latencies.detectOverloadWith(condition);
     }
 
     /** Returns whether a measurement of {@code rowCount} rows for a query with {@code purpose} is large. */

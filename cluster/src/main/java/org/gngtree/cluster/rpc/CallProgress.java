@@ -49,6 +49,18 @@ final class CallProgress {
         checkEndNanoTime = isProgressing ? OptionalLong.empty() : OptionalLong.of(nanoTime);
     }
 
+    /** Returns whether the call has been unconfirmed for {@code stallNanos}. A check that failed before that is outdated, and must be repeated. */
+    boolean confirmStall(long stallNanos, long nanoTime) {
+        if (getUnconfirmedNanos(nanoTime) < stallNanos) {
+            return false;
+        }
+        if (checkEndNanoTime.isPresent() && getUnconfirmedNanos(checkEndNanoTime.getAsLong()) < stallNanos) {
+            checkEndNanoTime = OptionalLong.empty();
+            return false;
+        }
+        return true;
+    }
+
     boolean hasFailedCheck(long nanoTime) {
         return checkEndNanoTime.isPresent() && nanoTime - checkEndNanoTime.getAsLong() >= 0;
     }

@@ -14,6 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -47,6 +48,7 @@ public final class Scatter<I, R> {
     private @Nullable String firstNode;
     private BooleanSupplier substituteBudget = () -> true;
     private BooleanSupplier isHedgingPostponed = () -> false;
+    private LongSupplier minStallNanos = () -> 0;
     private @Nullable CompletableFuture<?> abortSignal;
     private @Nullable Function<I, String> itemDescriber;
     private boolean hedgesSubstitutesEarly = true;
@@ -129,6 +131,12 @@ public final class Scatter<I, R> {
     /** Hedges no call before the policy's maximum delay while {@code condition} holds. Returns this scatter. */
     public Scatter<I, R> postponeHedgingWhile(BooleanSupplier condition) {
         isHedgingPostponed = condition;
+        return this;
+    }
+
+    /** Hedges a call only after {@code nanos} without progress, whatever the policy's delay, unless its node counts as slow. Returns this scatter. */
+    public Scatter<I, R> requireStallDuration(LongSupplier nanos) {
+        minStallNanos = nanos;
         return this;
     }
 
@@ -535,7 +543,9 @@ public final class Scatter<I, R> {
                     continue;
                 }
                 long elapsedNanos = group.progress.getUnconfirmedNanos(nanoTime);
-                if (elapsedNanos > reportDelayNanos) {
+                // In an overload, the progress check comes later than the report would.
+                if (elapsedNanos > reportDelayNanos
+                        && (progressCheck == null || group.progress.hasFailedCheck(nanoTime))) {
                     stragglers.reportOverdueCall(group.node);
                 }
                 if (group.isSubstituted) {
@@ -558,6 +568,7 @@ public final class Scatter<I, R> {
                         (hedgesSubstitutesEarly || group.excludedNodes.isEmpty()) && !isHedgingPostponed.getAsBoolean();
                 if ((isOverdue || (mayHedgeEarly && elapsedNanos > delayNanos))
                         && hasFailedProgressCheck(group, nanoTime)
+                        && group.progress.confirmStall(minStallNanos.getAsLong(), nanoTime)
                         && (isOverdue ? selector.tryAdmitFailover(group.node) : substituteBudget.getAsBoolean())) {
                     hedgeGroup(group);
                 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.gngtree.cluster.runtime.Scheduler;
 
@@ -31,6 +32,7 @@ public final class WorkerLatencies {
     private final HedgePolicy basePolicy;
     private final Map<String, Progress> progressByWorker = new ConcurrentHashMap<>();
     private final long[] recentNanos = new long[SAMPLE_COUNT];
+    private volatile BooleanSupplier isOverloaded = () -> false;
     private int nextSample;
     private int hedgeCredit = MAX_SAVED_HEDGE_COUNT * CALLS_PER_HEDGE;
     private long hedgeNanoTime;
@@ -45,6 +47,15 @@ public final class WorkerLatencies {
     public synchronized WorkerLatencies assumeLatency(Duration latency) {
         Arrays.fill(recentNanos, latency.toNanos());
         medianNanos = latency.toNanos();
+        return this;
+    }
+
+    /**
+     * While {@code condition} holds, only a stall of the longest hedging delay moves a call. A hedge then shortens no queue, and the indexes
+     * that it loads stall further workers; see journal/K1070-hedges-in-an-overload.md. Returns this object.
+     */
+    public WorkerLatencies detectOverloadWith(BooleanSupplier condition) {
+        isOverloaded = condition;
         return this;
     }
 
@@ -90,6 +101,7 @@ public final class WorkerLatencies {
     /** Makes {@code scatter} avoid stalled workers, and bounds its extra calls by this node's budget. Returns {@code scatter}. */
     public <I, R> Scatter<I, R> limitExtraCalls(Scatter<I, R> scatter) {
         return scatter.limitSubstitutes(this::tryAcquireHedge)
+                .requireStallDuration(this::getMinStallNanos)
                 .divertFromStalledNodes(this::isStalled)
                 .repeatRefusedCalls();
     }
@@ -111,10 +123,16 @@ public final class WorkerLatencies {
         return createHedgePolicy(1).equals(basePolicy);
     }
 
-    /** Returns whether {@code worker} has answered none of its watched calls for twice the minimum hedging delay. */
+    /** Returns whether {@code worker} has answered none of its watched calls for twice the minimum hedging delay, or longer in an overload. */
     public boolean isStalled(String worker) {
         Progress progress = progressByWorker.get(worker);
-        return progress != null && scheduler.getNanoTime() - progress.nanoTime > 2 * computeMinDelayNanos(medianNanos);
+        return progress != null
+                && scheduler.getNanoTime() - progress.nanoTime
+                        > Math.max(2 * computeMinDelayNanos(medianNanos), getMinStallNanos());
+    }
+
+    private long getMinStallNanos() {
+        return isOverloaded.getAsBoolean() ? MAX_HEDGE_NANOS : 0;
     }
 
     private long computeMinDelayNanos(long median) {

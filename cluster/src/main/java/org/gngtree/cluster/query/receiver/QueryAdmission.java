@@ -136,6 +136,15 @@ final class QueryAdmission {
         runSearch(maxWait, deadline, search, /* isKnn= */ true);
     }
 
+    /** Returns whether requests arrive faster than they are answered, so that some wait or have just been refused. */
+    synchronized boolean isOverloaded() {
+        return !waiters.isEmpty() || countRecentRefusals() > 0;
+    }
+
+    private long countRecentRefusals() {
+        return scheduler.getNanoTime() - refusalNanoTime > MAX_BACKLOG_DURATION.toNanos() ? 0 : refusalCount;
+    }
+
     private void runSearch(Duration maxWait, Deadline deadline, Runnable search, boolean isKnn) {
         Waiter waiter = admitOrEnqueue(maxWait, isKnn);
         deadline.getCancellation().thenRun(this::recordCancellation);
@@ -161,9 +170,7 @@ final class QueryAdmission {
     private synchronized @Nullable Waiter admitOrEnqueue(Duration maxWait, boolean isKnn) {
         long nanoTime = scheduler.getNanoTime();
         int limit = computeLimit();
-        if (nanoTime - refusalNanoTime > MAX_BACKLOG_DURATION.toNanos()) {
-            refusalCount = 0;
-        }
+        refusalCount = countRecentRefusals();
         // While many clients retry, a new burst would admit all of them at once.
         if (runningCount <= limit / 2 && refusalCount < computeMinLimit()) {
             backlogStartNanoTime = nanoTime;

@@ -93,15 +93,15 @@ public final class QueryService {
         this.catalogReader = catalogReader;
         this.manifests = manifests;
         this.columns = new ColumnLookup(node, WorkerLatencies.BASE_HEDGE, edits);
-        this.routes = new SearchRoutes(node, inputRows);
-        this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
-        this.tailPlanner = new TailPlanner(node, routes.getWorkerLatencies(), edits);
-        ConnectionWarmer.registerHandler(node);
-        new SearchRelay(node, routes).registerHandler();
         IntSupplier nodeCounter = () -> node.getCatalog().members().size();
         this.admission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_QUERY_COUNT).limitKnnLatency();
         this.batchAdmission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_BATCH_COUNT);
         this.largeBatchAdmission = batchAdmission.createSibling(MAX_LARGE_BATCH_COUNT);
+        this.routes = new SearchRoutes(node, inputRows, admission::isOverloaded);
+        this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
+        this.tailPlanner = new TailPlanner(node, routes.getWorkerLatencies(), edits);
+        ConnectionWarmer.registerHandler(node);
+        new SearchRelay(node, routes).registerHandler();
     }
 
     /** Answers from the index. */

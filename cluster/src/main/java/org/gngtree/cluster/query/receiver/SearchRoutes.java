@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -43,11 +44,16 @@ final class SearchRoutes {
     private final Map<BuildKey, FirstReplicas> firstReplicasByBuild = new ConcurrentHashMap<>();
     private volatile @Nullable CachedGroups cachedGroups;
 
-    SearchRoutes(NodeContext node, InputRows inputRows) {
+    SearchRoutes(NodeContext node, InputRows inputRows, BooleanSupplier isOverloaded) {
         this.inputRows = inputRows;
         this.node = node;
-        workerLatencies = new WorkerLatencies(node.scheduler(), WORKER_HEDGE).assumeLatency(INITIAL_LATENCY);
-        relayLatencies = new WorkerLatencies(node.scheduler(), RELAY_HEDGE).assumeLatency(INITIAL_LATENCY);
+        workerLatencies = new WorkerLatencies(node.scheduler(), WORKER_HEDGE)
+                .assumeLatency(INITIAL_LATENCY)
+                .detectOverloadWith(isOverloaded);
+        relayLatencies = new WorkerLatencies(node.scheduler(), RELAY_HEDGE)
+                .assumeLatency(INITIAL_LATENCY)
+                .detectOverloadWith(isOverloaded);
+        inputRows.detectOverloadWith(isOverloaded);
         recentCatalogs = new RecentCatalogs(node);
     }
 
