@@ -9,9 +9,10 @@
 **Partial fix.** The build now fails and names the imported files that the edit concerns ([K843](K843-lost-column-file.md)). Once those are removed and imported again, a build commits and queries work.
 Replicas that are damaged at different positions are now combined by a vote, like those of column files.
 
-**Restoration from the filter.** A deletion, also a dry run, that fails for an edit file now evaluates its filter on the chunks as they were before each unreadable deletion (`DeletionFileRestorer`).
+**Restoration from the filter.** A deletion, also a dry run, that fails for an edit file now evaluates its filter on the chunks as they were before each unreadable deletion (`EditFileRestorer`).
 If the rows have each chunk's 64-bit sum, and their file has the listed name and checksum, it stores that file again. No id and nothing in the catalog changes, so it works at every feature level, and a copy that returns is equal.
-It cannot restore a correction, a merged file, or a deletion of which some chunks are already erased. A new file for the remaining rows would cover the last two, but drop ids that a stopped worker may still have.
+A repeated correction does the same. The catalog has no sum of its rows, so it is checked by each chunk's row count and by the file's size and 32-bit checksums, which cover its ids and values.
+Neither restores a merged file, or an edit of which some chunks are already erased. A new file for the remaining rows would cover those, but drop ids that a stopped worker may still have.
 
 **A gap,** found by an independent model tester (fixes). A node that had the ids in its cache took the file for readable, and restored nothing. A plan on such workers did not even fail.
 The check now reads the replicas, and every dry run makes it, which costs one small read per unmerged, unerased deletion. Test: `dryRunRestoresALostFileThatNodesHaveCached`, which failed before.
@@ -23,4 +24,4 @@ No node can answer by itself: the filter is not kept, and a count and a 64-bit s
 Discarding the edit on request needs a new command, which must recompute the live ranges of all later deletions and end each version that was built without those rows.
 
 **Tests.** `LostFileTest.buildWithALostEditFileFailsAndNamesTheFilesToImportAgain` and `editFileIsRestoredFromReplicasThatAreDamagedAtDifferentPositions`.
-`repeatedDeletionRestoresItsLostFile` failed before the restoration. `queriesContinueAfterTheLossOfAnEditFile` is expected to fail.
+`repeatedDeletionRestoresItsLostFile` and `repeatedCorrectionRestoresItsLostFile` failed before the restoration. `queriesContinueAfterTheLossOfAnEditFile` is expected to fail.

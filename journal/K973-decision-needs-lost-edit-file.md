@@ -15,8 +15,10 @@
 | Deleted ids that are not counted again | The count of pending rows can be too high until the purge |
 | Deleted ids that explain a gap in a recovered chunk | The gap is named, and the operator accepts it |
 
-**What remains.** If the lost file had merged or rewritten corrections, and an orphaned file has an older correction, the decision still gets 503. The catalog does not record which origins a merged file has, and a guess could repeat an old correction over a newer one.
+**A lost file with merged or rewritten corrections.** The catalog does not record its origins, so at first the decision still got 503 if an orphaned file had an older correction. A guess could repeat that over a newer one.
+But the catalog often shows the commit in another way: it has the import that owned the first file for seven days, and a rewritten section states a listed revision. Such a correction is not lost.
+For any other, `--apply` fails with 409 and names its rows, and `--accept-missing-rows` skips it. `--discard` needs no answer. Recording the origins in the catalog would be exact, but needs feature level 2 and grows with every correction.
 
 **Cost.** One failed read per lost file and use.
 
-**Test.** `LostFileTest.decisionAfterARestoreNeedsNoEditFileThatWasLostEarlier`, of which both cases failed before the fix. `decisionAfterARestoreNeedsNoRewrittenCorrectionThatWasLost` is expected to fail.
+**Test.** `LostFileTest.decisionAfterARestoreNeedsNoEditFileThatWasLostEarlier`, of which both cases failed before the fix. So did `decisionAfterARestoreNeedsNoRewrittenCorrectionThatWasLost` and `correctionThatALostFileMayHaveIsSkippedOnlyOnRequest`.

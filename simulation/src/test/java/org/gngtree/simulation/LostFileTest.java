@@ -7,15 +7,21 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.FileState;
+import org.gngtree.api.Update;
+import org.gngtree.api.UpdateRequest;
+import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Edit;
@@ -131,6 +137,35 @@ class LostFileTest {
     }
 
     @Test
+    void repeatedCorrectionRestoresItsLostFile() {
+        scenario.runWithVersion(() -> {
+            scenario.deletePersons("p0");
+            scenario.updatePerson("p2", "p1", null);
+            scenario.updatePerson("p1", "renamed", null);
+            scenario.deletePersons("p3");
+            String name = scenario.listEdits().get(2).fileName();
+            destroyAndRestart(name);
+            Function<String, Update> runDryRun = person -> client.callNode(
+                    client.drawNode(),
+                    api -> api.submitUpdate(
+                            DATASET,
+                            new UpdateRequest(
+                                    DeletionScenario.selectPersons("p1"),
+                                    ColumnValues.fromMap(Map.of("person", person)),
+                                    true),
+                            null));
+            assertThatThrownBy(() -> runDryRun.apply("another")).hasMessageContaining(name);
+
+            assertThat(runDryRun.apply("renamed").updatedRowCount()).isZero();
+
+            scenario.scripted.convergence.awaitStorage();
+            restartNodes();
+            scenario.checkAnswer(ALL_ROWS, client.callWithRetries("query", api -> api.runQuery(DATASET, ALL_ROWS)));
+            scenario.buildVersion();
+        });
+    }
+
+    @Test
     void erasureCompletesOnceNoChunkNeedsALostCorrection() {
         scenario.runWithVersion(() -> {
             scenario.importFile("second.csv", 1, _ -> "new");
@@ -199,24 +234,67 @@ class LostFileTest {
         });
     }
 
-    /** The first file of the correction still awaits its deletion at the restore, and so becomes an orphan. */
     @Test
-    @ExpectedToFail(
-            "K973: the origins in a lost, rewritten file are unknown, so an older orphaned correction blocks the decision")
     void decisionAfterARestoreNeedsNoRewrittenCorrectionThatWasLost() {
         scenario.runWithVersion(() -> {
             scenario.setRetention(1);
             scenario.updatePerson("p1", "renamed", null);
-            scenario.buildVersion();
-            scenario.scripted.convergence.waitUntilResolved(
-                    "rewrite", () -> scenario.listEdits().getFirst().firstRevision() == null ? "pending" : null);
-            scenario.destroyFile(scenario.listEdits().getFirst().fileName());
+            loseRewrittenCorrections();
             Runnable restoreLog = cluster.backUpLog();
             long deletedCount = scenario.deletePersons("p8").deletedRowCount();
             scenario.forceRecovery(restoreLog, List.of());
 
             assertThat(scenario.recoverDeletions(true).deletedRowCount()).isEqualTo(deletedCount);
         });
+    }
+
+    /** A stopped worker keeps the first file of the correction until the catalog has forgotten its commit. */
+    @ParameterizedTest(name = "apply: {0}")
+    @ValueSource(booleans = {false, true})
+    void correctionThatALostFileMayHaveIsSkippedOnlyOnRequest(boolean applies) {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            scenario.updatePerson("p1", "first", null);
+            long rowCount = scenario.updatePerson("first", "second", null).updatedRowCount();
+            String firstName = scenario.listEdits().getFirst().fileName();
+            SimulatedNode holder = scenario.scripted
+                    .listHolders(cluster.getCommittedCatalog().requireBlob(firstName))
+                    .getFirst();
+            holder.getMachine().cutPower();
+            loseRewrittenCorrections();
+            expireImports();
+            Runnable restoreLog = cluster.backUpLog();
+            scenario.forceRecovery(restoreLog, List.of());
+
+            if (applies) {
+                assertThatThrownBy(() -> scenario.recoverDeletions(true)).hasMessageContaining("--accept-missing-rows");
+            }
+            scenario.scripted.convergence.runWithDeadline(
+                    "decision",
+                    () -> client.callWithRetries(
+                            "decision", api -> api.recoverDeletions(DATASET, applies, applies, "second")));
+
+            assertThat(client.callWithRetries(
+                                    "query", api -> api.runQuery(DATASET, DeletionScenario.createPersonQuery("second")))
+                            .ids())
+                    .hasSize(Math.toIntExact(rowCount));
+        });
+    }
+
+    /** Has the log carry the hourly commands of eight days in place of as many requests, which is faster than simulating that time. */
+    private void expireImports() {
+        cluster.rewriteProposals(command -> command.toString().contains("SetRetention") ? new AgeHistory() : command);
+        IntStream.range(0, 8 * 24).forEach(_ -> scenario.setRetention(1));
+        cluster.rewriteProposals(command -> command);
+    }
+
+    /** The first file of the correction still awaits its deletion afterwards, and so becomes an orphan at a restore. */
+    private void loseRewrittenCorrections() {
+        scenario.buildVersion();
+        scenario.scripted.convergence.waitUntilResolved(
+                "rewrite",
+                () -> scenario.listEdits().stream().anyMatch(edit -> edit.firstRevision() == null) ? "pending" : null);
+        scenario.listEdits().forEach(edit -> scenario.destroyFile(edit.fileName()));
     }
 
     /** Sixteen edits form one group for a merge, which the lost file fails. */

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
@@ -94,8 +94,8 @@ final class LostFileDetector {
                 .map(file -> file.id() + (file.countFiles() == 1 ? "" : "-" + (file.id() + file.countFiles() - 1)))
                 .collect(Collectors.joining(", ", "", files.size() > MAX_LISTED_FILE_COUNT ? ", ..." : ""));
         return "every replica of input file " + name + " is lost; "
-                + (BlobNames.hasOnlyIds(name)
-                        ? "repeat its deletion with --dry-run, which can restore it, or else "
+                + (BlobKind.EDIT.matchesName(name)
+                        ? "repeat its deletion or correction with --dry-run, which can restore it, or else "
                         : "")
                 + (files.isEmpty()
                         ? ""

@@ -83,7 +83,7 @@ public record DatasetEdits(
     }
 
     /** Returns whether the edit of {@code revision} is known to be listed. A merged edit of several epochs also spans their lost revisions. */
-    boolean listsRevision(long revision) {
+    public boolean listsRevision(long revision) {
         return findEdit(revision)
                 .filter(edit ->
                         DatasetRevisions.computeEpoch(edit.revision()) == DatasetRevisions.computeEpoch(revision))

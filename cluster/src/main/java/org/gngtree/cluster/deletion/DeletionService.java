@@ -43,7 +43,7 @@ public final class DeletionService {
         Catalog catalog = catalogClient.readLatest();
         long rowCount = createPlanner(dataset, filter).apply(catalog).countRows();
         // The plan does not notice a lost file that its workers have cached.
-        committer.restorer.restoreAnyFile(catalog, dataset, createSelector(dataset, filter));
+        committer.restorer.restoreAnyFile(catalog, dataset, createSelector(dataset, filter), null);
         return new Deletion(dataset, catalog.getDatasetRevision(dataset), rowCount, Deletion.State.DRY_RUN);
     }
 
@@ -71,7 +71,7 @@ public final class DeletionService {
         }
         EditRecovery recovery = new EditRecovery(node, committer, dataset, request, ownerIds);
         SequencedMap<String, List<EditSection>> files = orphaned.loadFiles(names);
-        List<EditSection> lostSections = recovery.restoreListedEdits(files);
+        List<EditSection> lostSections = recovery.restoreListedEdits(files, acceptsMissingRows || !applies);
         if (applies) {
             recovery.restoreAttributes(lostSections, acceptsMissingRows);
         }
@@ -121,6 +121,7 @@ public final class DeletionService {
                 catalog,
                 dataset,
                 createSelector(dataset, filter),
+                null,
                 () -> EditCommitter.Plan.createDeletion(committer.findMatches(catalog, dataset, selector)));
     }
 }

@@ -42,7 +42,7 @@ public final class EditCommitter {
     final RowMatcher matcher;
     final EditCache edits;
     final EditRewriter rewriter;
-    final DeletionFileRestorer restorer;
+    final EditFileRestorer restorer;
     private final NodeContext node;
     private final CatalogClient catalogClient;
 
@@ -53,7 +53,7 @@ public final class EditCommitter {
         this.edits = edits;
         matcher = new RowMatcher(node, store, edits);
         rewriter = new EditRewriter(node, replicator);
-        restorer = new DeletionFileRestorer(matcher, edits, replicator);
+        restorer = new EditFileRestorer(matcher, edits, replicator);
     }
 
     /** Returns the rows that the edit of {@code revision} has corrected, or else deleted. */

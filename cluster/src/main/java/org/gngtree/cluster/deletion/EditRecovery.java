@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -26,6 +27,7 @@ import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.DatasetEdits;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.column.LostAttributes;
@@ -50,8 +52,11 @@ record EditRecovery(
     /**
      * Writes the files of the listed edits again that the lost history has merged or rewritten, and returns the sections of the lost edits.
      * {@code orphanedFiles} also has files that were replaced or abandoned before the backup, and not yet deleted.
+     *
+     * @param skipsUncertain whether to omit a correction that an unreadable listed file may have, instead of throwing
      */
-    List<EditSection> restoreListedEdits(SequencedMap<String, List<EditSection>> orphanedFiles) {
+    List<EditSection> restoreListedEdits(
+            SequencedMap<String, List<EditSection>> orphanedFiles, boolean skipsUncertain) {
         if (orphanedFiles.isEmpty()) {
             return List.of();
         }
@@ -60,9 +65,14 @@ record EditRecovery(
         DatasetEdits listed = current.input().edits();
         Map<Edit, List<EditSection>> newerSections = findNewerSections(listed, orphanedFiles);
         List<EditSection> listedSections = new ArrayList<>();
+        NavigableMap<Long, Edit> unreadableEdits = new TreeMap<>();
         for (Edit edit : listed.edits()) {
             List<EditSection> parts = newerSections.get(edit);
-            listedSections.addAll(parts == null ? loadOrigins(edit, orphanedFiles) : parts);
+            Optional.ofNullable(parts)
+                    .or(() -> findOrigins(edit))
+                    .ifPresentOrElse(
+                            listedSections::addAll,
+                            () -> unreadableEdits.put(BlobNames.getOwnerId(edit.fileName()), edit));
             if (parts != null
                     && !committer.rewriter.replaceEdits(current, new LinkedHashMap<>(Map.of(edit, parts)), true)) {
                 throw new ApiException(
@@ -78,32 +88,51 @@ record EditRecovery(
                 .mapToLong(EditSection::originId)
                 .filter(originId -> originId <= catalog.findEpoch().computeIdFloor())
                 .reduce(0, Math::max);
-        return OrphanedEdits.selectNewestSections(orphanedFiles).stream()
-                .filter(section -> !listedOriginIds.contains(section.originId())
-                        && (section.correction() == null || section.originId() > lastCorrectionId))
-                .toList();
+        List<EditSection> lostSections = new ArrayList<>();
+        for (EditSection section : OrphanedEdits.selectNewestSections(orphanedFiles)) {
+            if (listedOriginIds.contains(section.originId())
+                    || (section.correction() != null && section.originId() <= lastCorrectionId)) {
+                continue;
+            }
+            // The origins in a rewritten file are below its owner id.
+            Map.Entry<Long, Edit> unreadable = unreadableEdits.higherEntry(section.originId());
+            if (section.correction() == null || unreadable == null) {
+                lostSections.add(section);
+            } else if (!skipsUncertain && !isKnownToBeListed(catalog, listed, section)) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "the edit file " + unreadable.getValue().fileName() + " of dataset '" + dataset
+                                + "' is unreadable, so it is unknown whether the dataset has the orphaned correction "
+                                + section.originId() + " of " + section.ids().countIds() + " rows with ids from "
+                                + section.ids().getMinId() + " to "
+                                + section.ids().getMaxId()
+                                + "; start all workers or, if the file is lost, repeat the request with --accept-missing-rows"
+                                + " (accept_missing_rows=true), which skips such corrections, and check those rows");
+            }
+        }
+        return lostSections;
+    }
+
+    /** The command that lists an edit also commits the import that owns its first file. The catalog keeps that for seven days. */
+    private static boolean isKnownToBeListed(Catalog catalog, DatasetEdits listed, EditSection section) {
+        Import owner = catalog.imports().get(section.originId());
+        return (owner != null && owner.state().isCommitted()) || listed.listsRevision(section.revision());
     }
 
     /**
-     * Returns the sections of {@code edit}, of which the caller uses only the origin and the kind. For a lost file, one section with its owner id
-     * stands for them: that is the origin in a first file, and exceeds those in a rewritten one, which matter only to an older orphaned correction.
+     * Returns the sections of {@code edit}, of which the caller uses only the origin and the kind. For an unreadable file, one section with its
+     * owner id stands for them, unless it is a rewritten one with corrections, whose origins are unknown.
      */
-    private List<EditSection> loadOrigins(Edit edit, SequencedMap<String, List<EditSection>> orphanedFiles) {
-        long ownerId = BlobNames.getOwnerId(edit.fileName());
-        if (edit.firstRevision() != null
-                && edit.corrected() != null
-                && orphanedFiles.values().stream()
-                        .flatMap(List::stream)
-                        .anyMatch(section -> section.correction() != null && section.originId() < ownerId)) {
-            return committer.edits.fetchSections(edit.fileName());
-        }
+    private Optional<List<EditSection>> findOrigins(Edit edit) {
         IdSet noIds = IdSet.fromIds();
+        EditSection placeholder = new EditSection(
+                BlobNames.getOwnerId(edit.fileName()),
+                0,
+                noIds,
+                edit.corrected() == null ? null : new EditSection.Correction(noIds, new TreeMap<>()));
         return EditCache.tryRead(() -> committer.edits.fetchSections(edit.fileName()))
-                .orElseGet(() -> List.of(new EditSection(
-                        ownerId,
-                        0,
-                        noIds,
-                        edit.corrected() == null ? null : new EditSection.Correction(noIds, new TreeMap<>()))));
+                .or(() -> Optional.of(List.of(placeholder))
+                        .filter(_ -> edit.firstRevision() == null || edit.corrected() == null));
     }
 
     /** Returns the sections of each listed edit in the newest of {@code orphanedFiles} that has them all, unless its own file is newer. */

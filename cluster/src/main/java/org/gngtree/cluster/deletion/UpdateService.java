@@ -39,11 +39,14 @@ public final class UpdateService {
     /** Returns the result of a dry run. */
     public Update countRows(String dataset, Filter filter, ColumnValues values) {
         Catalog catalog = node.catalogClient().readLatest();
-        return new Update(
+        long rowCount = createPlanner(dataset, filter, values).apply(catalog).countRows();
+        // The plan does not notice a lost file that its workers have cached.
+        committer.restorer.restoreAnyFile(
+                catalog,
                 dataset,
-                catalog.getDatasetRevision(dataset),
-                createPlanner(dataset, filter, values).apply(catalog).countRows(),
-                Deletion.State.DRY_RUN);
+                createSelector(filter),
+                FilterParser.parseValues(values, catalog.requireDataset(dataset).getSchema()));
+        return new Update(dataset, catalog.getDatasetRevision(dataset), rowCount, Deletion.State.DRY_RUN);
     }
 
     /** Commits one correction per idempotency {@code key}, and waits briefly for its acknowledgement. */
@@ -63,33 +66,46 @@ public final class UpdateService {
         return new Update(dataset, revision, committer.countRows(catalog, dataset, revision, true), state);
     }
 
+    private RowSelector createSelector(Filter filter) {
+        return FilterSelector.createConditional(committer.matcher, filter, "an update needs a condition");
+    }
+
     private Function<Catalog, EditCommitter.Plan> createPlanner(String dataset, Filter filter, ColumnValues set) {
-        RowSelector selector =
-                FilterSelector.createConditional(committer.matcher, filter, "an update needs a condition");
+        RowSelector selector = createSelector(filter);
         return catalog -> {
             // The values of a lost correction would otherwise be repeated on top of these.
             new LostEdits(catalog).checkReadable(catalog, dataset);
             Dataset current = catalog.requireDataset(dataset);
             SortedMap<String, AttributeColumn> values = FilterParser.parseValues(set, current.getSchema());
-            List<RowMatcher.Selection> selections = selector.selectRows(
-                    catalog, current, SnapshotChunks.selectRetained(current).listChunks());
-            if (values.containsKey(ColumnSet.LABEL_NAME)
-                    && selections.stream()
-                            .anyMatch(selection -> !selection.chunk().hasLabels()
-                                    && !committer
-                                            .matcher
-                                            .selectLiveRows(List.of(selection))
-                                            .isEmpty())) {
-                throw new ApiException(
-                        ErrorCode.INVALID_REQUEST,
-                        "set has 'label', but the filter matches rows that were imported without labels");
-            }
-            List<RowMatcher.LiveMatch> matches = committer.matcher.selectLiveRows(selections);
-            EditSection.Correction correction = new EditSection.Correction(
-                    EditCommitter.Plan.createDeletion(matches).uniteIds(), values);
-            checkSize(catalog, current.dimension(), selections, matches, correction);
-            return new EditCommitter.Plan(matches, List.of(correction));
+            return committer.restorer.runWithRestoration(
+                    catalog,
+                    dataset,
+                    createSelector(filter),
+                    values,
+                    () -> planCorrection(catalog, current, selector, values));
         };
+    }
+
+    private EditCommitter.Plan planCorrection(
+            Catalog catalog, Dataset current, RowSelector selector, SortedMap<String, AttributeColumn> values) {
+        List<RowMatcher.Selection> selections = selector.selectRows(
+                catalog, current, SnapshotChunks.selectRetained(current).listChunks());
+        if (values.containsKey(ColumnSet.LABEL_NAME)
+                && selections.stream()
+                        .anyMatch(selection -> !selection.chunk().hasLabels()
+                                && !committer
+                                        .matcher
+                                        .selectLiveRows(List.of(selection))
+                                        .isEmpty())) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "set has 'label', but the filter matches rows that were imported without labels");
+        }
+        List<RowMatcher.LiveMatch> matches = committer.matcher.selectLiveRows(selections);
+        EditSection.Correction correction = new EditSection.Correction(
+                EditCommitter.Plan.createDeletion(matches).uniteIds(), values);
+        checkSize(catalog, current.dimension(), selections, matches, correction);
+        return new EditCommitter.Plan(matches, List.of(correction));
     }
 
     /** Refuses values that an import would refuse for these rows, and those that need a split which the cluster cannot do yet. */
