@@ -198,6 +198,33 @@ class ChangedWorkersRestoreTest {
         });
     }
 
+    @ParameterizedTest(name = "the worker returns: {0}")
+    @ValueSource(booleans = {true, false})
+    void erasureWaitsForAWorkerThatTheCatalogLacks(boolean workerReturns) {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 1, row -> "p" + row / 50);
+            Runnable restoreLog = cluster.backUpLog();
+            List<String> addedWorkers = addWorkers(1);
+            scenario.listChunks().getFirst().listBlobNames().forEach(name -> copyFile(name, addedWorkers));
+            scenario.forceRecovery(restoreLog, addedWorkers);
+            scenario.deletePersons("p0");
+            client.sleep(Duration.ofMinutes(4));
+
+            assertThat(scenario.getErasureStatus().pendingRowCount()).isEqualTo(50);
+            assertThat(scenario.getErasureStatus().unreachableNodes()).isEqualTo(addedWorkers);
+
+            if (workerReturns) {
+                startLateWorker(addedWorkers.getFirst());
+                client.sleep(Duration.ofSeconds(20));
+                scenario.purgeOrphans();
+            } else {
+                cluster.retireNode(cluster.getNode(addedWorkers.getFirst()));
+                removeWorker(addedWorkers.getFirst(), true);
+            }
+            scenario.awaitErasure();
+        });
+    }
+
     @Test
     void splitChunkKeepsTheRowsOfAPieceOnALateWorker() {
         runWithSplitChunk((restoreLog, piece) -> {

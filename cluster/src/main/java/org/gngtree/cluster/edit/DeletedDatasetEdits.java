@@ -1,8 +1,10 @@
 package org.gngtree.cluster.edit;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
@@ -13,7 +15,7 @@ import org.gngtree.cluster.storage.EditRetention;
 import org.gngtree.cluster.storage.LostEdits;
 
 /**
- * Archives the edit files of deleted datasets, without their values. If a restore brings such a dataset back, the edits that its catalog lacks
+ * Archives purged edit files and those of deleted datasets, without their values. After a restore, the archived edits that its catalog lacks
  * become {@link LostEdits}. See journal/K880-restore-of-deleted-dataset.md.
  */
 public record DeletedDatasetEdits(BlobStore store) implements EditRetention {
@@ -26,6 +28,29 @@ public record DeletedDatasetEdits(BlobStore store) implements EditRetention {
                             .decodeSections().stream()
                                     .map(EditSection::withoutValues)
                                     .toList());
+            store.archiveBytes(file.name(), file.contents());
+        }
+    }
+
+    /**
+     * A decision repeats no edit on the rows that were already compacted, so only this file records those. It has repeated or discarded the
+     * values that the file still has; without them, their rows would count as missing.
+     */
+    @Override
+    public void retainPurgedFile(String name) {
+        List<EditSection> stored;
+        try {
+            stored = new EditFile(name, store.readBytes(name)).decodeSections();
+        } catch (ApiException | UncheckedIOException _) {
+            // A damaged file must remain purgeable. Its other holders archive it.
+            return;
+        }
+        List<EditSection> sections = stored.stream()
+                .map(EditSection::withoutPendingRows)
+                .filter(section -> !section.ids().isEmpty())
+                .toList();
+        if (!sections.isEmpty()) {
+            EditFile file = encodeSections(name, sections);
             store.archiveBytes(file.name(), file.contents());
         }
     }

@@ -45,6 +45,12 @@ public record EditSection(
         return new EditSection(originId, revision, ids, correction == null ? null : correction.restrictTo(List.of()));
     }
 
+    /** Returns a deletion unchanged, and a correction only for its {@link #findValuelessIds}. */
+    EditSection withoutPendingRows() {
+        return new EditSection(originId, revision, correction == null ? ids : findValuelessIds(), correction)
+                .withoutValues();
+    }
+
     /** Returns the section as part of a rewritten file of {@code edit}, with values only for the rows in {@code chunks}, which are in id order. */
     EditSection rewriteFor(Edit edit, List<Chunk> chunks) {
         return new EditSection(

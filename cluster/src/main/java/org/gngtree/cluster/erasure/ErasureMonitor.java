@@ -28,6 +28,7 @@ import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Broadcast;
@@ -80,7 +81,7 @@ public final class ErasureMonitor {
             return;
         }
         SortedMap<String, UnlistedOwners> replies = surveyNodes(catalog);
-        if (replies.size() < catalog.members().size()
+        if (replies.size() < listStoringNodes(catalog).size()
                 || !listOmittedDirectories(replies).isEmpty()) {
             return;
         }
@@ -131,13 +132,13 @@ public final class ErasureMonitor {
                 .mapToLong(InputReaders.ErasableChunk::countEditedRows)
                 .sum();
         SortedMap<String, UnlistedOwners> replies = pendingEdits.isEmpty() ? new TreeMap<>() : surveyNodes(catalog);
-        Set<String> unreachableNodes = catalog.members().keySet().stream()
-                .filter(member ->
-                        !replies.containsKey(member) && node.catalogClient().hasHeartbeatTimedOut(member))
+        Set<String> unreachableNodes = listStoringNodes(catalog).stream()
+                .filter(member -> !catalog.members().containsKey(member)
+                        || (!replies.containsKey(member) && node.catalogClient().hasHeartbeatTimedOut(member)))
                 .collect(Collectors.toSet());
         Predicate<Long> isBlocking =
                 ownerId -> pendingEdits.stream().anyMatch(edit -> mayHoldRows(catalog, name, edit, ownerId));
-        List<String> unconfirmedNodes = catalog.members().keySet().stream()
+        List<String> unconfirmedNodes = listStoringNodes(catalog).stream()
                 .filter(member -> replies.containsKey(member)
                         ? replies.get(member).garbage.stream().anyMatch(isBlocking)
                         : !pendingEdits.isEmpty())
@@ -175,6 +176,15 @@ public final class ErasureMonitor {
                         : List.copyOf(dataset.input().edits().exports().keySet()),
                 streamOpenImportIds(catalog).filter(isBlocking).sorted().toList(),
                 listOmittedDirectories(replies));
+    }
+
+    /** Returns the nodes that must confirm an erasure: the members, and the workers that a restored catalog lacks. */
+    private List<String> listStoringNodes(Catalog catalog) {
+        return Stream.concat(
+                        catalog.members().keySet().stream(),
+                        catalog.listUnknownWorkers(node.settings().configuredWorkers()).stream()
+                                .map(NodeDescriptor::name))
+                .toList();
     }
 
     private static List<OmittedDirectory> listOmittedDirectories(SortedMap<String, UnlistedOwners> replies) {

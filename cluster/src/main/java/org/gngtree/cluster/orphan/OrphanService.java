@@ -24,6 +24,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.edit.DeletedDatasetEdits;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
@@ -175,7 +176,7 @@ public final class OrphanService implements OrphanApi {
         Catalog catalog = node.catalogClient().awaitRevision(request.revision);
         checkHistory(catalog, request.historyId);
         checkOwnerFinished(catalog, request.ownerId);
-        orphans.purgeFiles(catalog, request.ownerId);
+        orphans.purgeFiles(catalog, request.ownerId, new DeletedDatasetEdits(store));
         return true;
     }
 

@@ -105,12 +105,16 @@ public final class OrphanedFiles {
     }
 
     /** Deletes the marked files of {@code ownerId} that {@code catalog} does not list, except those of undecided {@link LostEdits}. */
-    public void purgeFiles(Catalog catalog, long ownerId) {
+    public void purgeFiles(Catalog catalog, long ownerId, EditRetention editRetention) {
         LostEdits lostEdits = new LostEdits(catalog);
         for (String name : markedNames) {
             if (BlobNames.getOwnerId(name) == ownerId
                     && findListedBlob(catalog, name) == null
                     && !lostEdits.needsFile(name)) {
+                if (BlobKind.EDIT.matchesName(name)
+                        && !store.getTentativeEdits().isTentative(name)) {
+                    editRetention.retainPurgedFile(name);
+                }
                 store.deleteBlob(name);
                 removeMarker(name);
             }
