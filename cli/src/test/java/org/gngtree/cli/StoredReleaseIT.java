@@ -137,12 +137,15 @@ class StoredReleaseIT {
                             .get("datasets")
                             .valueStream()
                             .map(dataset -> dataset.get("name").asString()))
-                    .filteredOn(name -> !name.endsWith("-gallery"))
+                    .filteredOn(name -> !name.endsWith("-gallery") && !name.endsWith("-states"))
                     .containsExactlyInAnyOrder("in-snapshot", "in-snapshot-scheduled", "in-log", "in-log-scheduled");
             checkDataset("in-snapshot");
             checkDataset("in-log");
             if (StoredGallery.isStoredIn(directory)) {
                 new StoredGallery(directory).checkCluster(apiCommands);
+            }
+            if (StoredFileStates.isStoredIn(directory)) {
+                new StoredFileStates(directory, apiCommands).checkCluster();
             }
             waitUntil("no shard file remains", () -> !hasFile("-shard-", BLOB_DIRECTORIES));
         } finally {

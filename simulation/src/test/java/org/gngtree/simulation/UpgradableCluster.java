@@ -2,17 +2,13 @@ package org.gngtree.simulation;
 
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.simulation.cluster.NodeFactory;
 
 /** A scripted cluster that can start at feature level 1, and be upgraded later. */
 final class UpgradableCluster {
     private FeatureLevels installedLevels = FeatureLevels.SUPPORTED;
 
-    final ScriptedCluster scripted = new ScriptedCluster((descriptor, settings, runtime, log) -> {
-        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log, installedLevels);
-        node.start();
-        return node.getApi();
-    });
+    final ScriptedCluster scripted = new ScriptedCluster(NodeFactory.createWithLevels(() -> installedLevels));
 
     /** Takes effect only before the script runs. */
     void installLevel1() {
