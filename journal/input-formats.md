@@ -420,3 +420,8 @@ python benchmarks/write_import_files.py large 2000000
 benchmarks/measure_import.sh ./gngtree small/* large/*
 IMPORT_OPTIONS=--on-workers benchmarks/measure_import.sh ./gngtree {small,large}/rows.{fbin,parquet}
 ```
+
+## Variants before 0.6.0
+
+187 automatic variants of a plain CSV file, and of CSV and JSON Lines files with a label and three attributes, went through `dataset import` and a query. 56 of them were appended to an existing schema, and none of those was misread.
+In a first import, which defines and prints the schema, reordered columns reorder the axes, and spreadsheet serial numbers in place of dates give an integer attribute. An extra text column is still refused there, with the options that decide.

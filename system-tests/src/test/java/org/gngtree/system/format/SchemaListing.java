@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 
 /**
@@ -79,7 +81,7 @@ final class SchemaListing {
             for (Object constant : type.getEnumConstants()) {
                 lines.add("constant " + name + "." + ((Enum<?>) constant).name());
             }
-        } else if (type.isRecord()) {
+        } else if (type.isRecord() && !isService(type)) {
             lines.add("record " + name);
             for (RecordComponent component : type.getRecordComponents()) {
                 lines.add("field " + name + "." + component.getName() + " " + describeType(component.getGenericType()));
@@ -94,6 +96,11 @@ final class SchemaListing {
                 addType(subtype);
             }
         }
+    }
+
+    /** A record that holds a node's services cannot be encoded. Its class literal only names a logger. */
+    private static boolean isService(Class<?> record) {
+        return Stream.of(record.getRecordComponents()).anyMatch(component -> component.getType() == NodeContext.class);
     }
 
     private static boolean isProductClass(Class<?> type) {
