@@ -22,7 +22,7 @@ and ends 10 s after the last such sign. Meanwhile no burst is admitted. It needs
 
 **Two mistakes.** A limit below 4 left kNN queries no quarter, so one slow partial box blocked all queries of its node; they now keep at least one. The first version also computed the queue's expected wait from the halved limit, and so refused a backlog that drains within 10 s. `ReducedCapacityTest` found that.
 
-**What remains.** On 2 of 50 runs with other seeds, an admitted query of that test failed as unavailable; the one examined had reached its timeout of 30 s. The test accepts that timeout, and counts its calls as wasted.
+**What remains.** On 2 of 50 runs with other seeds, an admitted query of that test failed as unavailable; the one examined had reached its timeout of 30 s. [K1072](K1072-timeout-in-a-backlog.md) continues from there.
 For the first two minutes of an overload, the answered queries have waited up to 10 s in the queue. With two dead workers of 30 at 10M rows each, the window did not prevent a collapse: two substitutes were saturated, and clients' retries took about a tenth of each core in HTTP threads alone.
 
 **Cost.** After a fault that delays kNN queries by over 2 s, a node queues a burst of single queries for up to 10 s instead of admitting it at once.

@@ -65,11 +65,7 @@ class QueryOverloadTest {
             scripted.client.callNode(receiver, api -> api.runQuery(scripted.dataset.getName(), request));
             return true;
         } catch (ApiException error) {
-            // A wait of 10 s in the queue and two steps with repeated refusals can exceed the timeout. Its calls count
-            // as wasted.
-            if (!"the query timed out after 30.0 s".equals(error.getMessage())) {
-                assertThat(error.getCode()).as(error.getMessage()).isEqualTo(ErrorCode.OVERLOADED);
-            }
+            assertThat(error.getCode()).as(error.getMessage()).isEqualTo(ErrorCode.OVERLOADED);
             return false;
         }
     }

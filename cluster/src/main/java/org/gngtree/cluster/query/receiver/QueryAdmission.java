@@ -159,8 +159,16 @@ final class QueryAdmission {
             search.run();
             outcome = Outcome.ANSWERED;
         } catch (ApiException error) {
-            outcome = error.getCode() == ErrorCode.OVERLOADED ? Outcome.REFUSED : Outcome.FAILED;
-            throw error;
+            // A client retries an unavailable query sooner than a refused one, which would add to the backlog.
+            boolean hasExpiredInBacklog = error.getCode() == ErrorCode.UNAVAILABLE
+                    && deadline.getRemainingNanos() <= 0
+                    && (waiter != null || isOverloaded());
+            ApiException failure = hasExpiredInBacklog
+                    ? new ApiException(
+                            ErrorCode.OVERLOADED, error.getMessage() + " in a backlog of queries; retry later", error)
+                    : error;
+            outcome = failure.getCode() == ErrorCode.OVERLOADED ? Outcome.REFUSED : Outcome.FAILED;
+            throw failure;
         } finally {
             finishRequest(isKnn, outcome, startNanoTime).forEach(admitted -> admitted.admission.complete(true));
         }

@@ -2,6 +2,7 @@ package org.gngtree.cluster.query.receiver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.gngtree.cluster.query.receiver.QueryAdmission.MIN_REQUEST_LIMIT;
 
 import java.time.Duration;
@@ -10,6 +11,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.query.ManualScheduler;
 import org.gngtree.cluster.runtime.Deadline;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Nested searches stand for concurrent requests. */
@@ -155,6 +157,36 @@ class QueryAdmissionTest {
         holdRequests(1, () -> {
             assertThat(isAdmitted()).isFalse();
             assertThat(countAdmittedKnnQueries()).isEqualTo(1);
+        });
+    }
+
+    /** K1072 */
+    @Test
+    void defaultTimeoutCountsAsOverloadOnlyInABacklog() {
+        assertThat(runUntilTimeout(null, () -> {})).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(runUntilTimeout(10.0, this::causeRefusal)).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
+        assertThat(runUntilTimeout(null, this::causeRefusal)).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    /** Returns the error code of a search that runs {@code action} after its timeout. */
+    private ErrorCode runUntilTimeout(@Nullable Double timeoutSeconds, Runnable action) {
+        scheduler.advanceTime(LONG_BACKLOG);
+        try (Deadline timeout = Deadline.start(scheduler, timeoutSeconds)) {
+            return catchThrowableOfType(
+                            ApiException.class,
+                            () -> admission.runInteractiveSearch(Duration.ZERO, timeout, () -> {
+                                scheduler.advanceTime(Deadline.MAX_TIMEOUT);
+                                action.run();
+                                timeout.checkNotExpired();
+                            }))
+                    .getCode();
+        }
+    }
+
+    private void causeRefusal() {
+        holdRequests(MIN_REQUEST_LIMIT, () -> {
+            scheduler.advanceTime(LONG_BACKLOG);
+            assertThat(isAdmitted()).isFalse();
         });
     }
 

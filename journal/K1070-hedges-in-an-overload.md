@@ -1,0 +1,33 @@
+# K1070: hedges prolonged an overloaded night
+
+**Found by** the [fourth series on 30 workers](faults-on-30-workers.md#the-fourth-series): 29,000 to 86,000 hedges and about 4,700 index loads in a night at 1.7 times the capacity.
+
+**Cause,** from that series' samples (measured). The searches of hedges took only 0 to 7% of a core, and the mean worker was a fifth idle. The indexes that they loaded were the cost: nearly every shard cache
+held about 1,270 MB instead of 600, and the sampled worker's live heap was 1.6 to 1.9 GB of 2.2. The night had 371 full collections, of about 0.4 s. Such a pause outlasts the hedging delay, so all queries
+in flight hedge, the substitutes load the paused worker's indexes, and pause in turn. The budget did not apply, because two nodes of each scatter are free. The same overload without a build ran no standby search.
+
+**Fix.** While a node's single queries wait in its queue or are refused, it hedges or avoids a worker only after a stall of 5 s, the longest hedging delay that existed already. That covers searches, relays, unindexed rows and
+small measurements. A progress check that failed earlier is repeated first. Errors, refusals and the leader's decisions move calls as before. No constant was added, and none could be removed:
+the delays that follow the median still time the progress checks.
+
+A call also counts as overdue, for the leader's probes and shedding, only after a failed progress check. In an overload the check came later than the report, so a worker with a mere queue shed its shards.
+
+| `QueryOverloadTest`, simulated | Seeds | Hedges | Answers of 3,000 |
+|---|--:|---|---|
+| Before | 6 | 339 to 420 | 484 to 589 |
+| The stall of 5 s alone | 6 | 265 to 329 | 452 to 547 |
+| Both | 12 | 21 to 151 | 464 to 677 |
+
+With 16 of 30 workers paused for 1 s in turn, the first rule alone gave 0 to 17 hedges in 10 s instead of 152 to 365 (simulated, three seeds). The simulation has no heap, so it cannot show the loop itself.
+
+| Option | Why not |
+|---|---|
+| Hedge only while the median call is short, or the target has no backlog | Queries queue at the slowest worker, so the median worker probably looks idle |
+| The target refuses a standby search whose index is not resident | It cannot tell a hedge from the failover after a kill, which would fail for 5 s. That needs a new message |
+| The target waits before it loads | It then counts as stalled, and its own shards move |
+
+**Cost.** In an overload, a paused or blocked worker delays the admitted queries by 5 s instead of about 1 s, until the leader moves its shards.
+
+**What remains.** A refused search still goes to substitutes. A worker that the leader marks as slow has all its running calls hedged at once, and a pause of 3 s can cause that mark.
+
+**Tests.** `OverloadHedgeTest.shortPausesOfWorkersCauseNoHedge` fails without the first rule. `QueryOverloadTest` fails on its default seed with the first rule but not the second.

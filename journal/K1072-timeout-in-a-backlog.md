@@ -1,0 +1,10 @@
+# K1072: a query that timed out in a backlog was reported as unavailable
+
+**Found by** `QueryOverloadTest`, whose strict form failed 2 of 11 seeds. An overloaded night on 30 workers had 285 failures with that code.
+
+**Cause.** A query can wait 10 s for its admission, and then meet a backlog and a refusal in each of its two steps. Its code was then `unavailable`, after which a client retries sooner than after `overloaded`.
+
+**Fix.** Since [K1070](K1070-hedges-in-an-overload.md), no query of that test has timed out on 12 seeds. Admission cannot exclude a timeout, so a query that reaches the default one after it was queued, or while others are
+queued or refused, now gets `overloaded`. It also halves the node's window. A timeout that the client chose stays `deadline_exceeded`. The work for such a query is still wasted.
+
+**Tests.** `QueryOverloadTest` accepts only `overloaded` again. `QueryAdmissionTest.defaultTimeoutCountsAsOverloadOnlyInABacklog` fails without the new code.
