@@ -26,4 +26,4 @@ A worker still decodes an admitted filter on the thread of its connection.
 **Tests.** The four tests `copiesOfTheFilterOf...` in `RequestReservationTest`, and `LargestRequestsIT`. The expected failure that they replace was wrong: the simulated network reports a delayed call only when its delay has ended, so it sampled the reservations
 after the calls. They now compare reserved and pending bytes at each call, on both of its ends.
 
-**A further cost,** measured once by an independent model tester (core). Admitted scans fill `background_messages`, so their own row selections are refused: of 60 concurrent scans with a filter of 0.9 MB, 17 were answered, against 51 with 0.5.0. It is not fixed.
+**A further cost,** measured once by an independent model tester (core). Admitted scans fill `background_messages`, so their own row selections are refused: of 60 concurrent scans with a filter of 0.9 MB, 17 were answered, against 51 with 0.5.0. [K1051](K1051-scans-refuse-themselves.md) fixed that.

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ClusterApi;
@@ -60,6 +61,8 @@ class RequestReservationTest {
     /** The most bytes in a node's request pools when it sent a call before the first large one. */
     private long maxPreparationBytes;
 
+    private final List<MemoryBudget> budgets = new ArrayList<>();
+
     private final DeletionScenario scenario =
             new DeletionScenario(new ScriptedCluster((descriptor, settings, runtime, log) -> {
                 CountingTransport transport = new CountingTransport(runtime.transport());
@@ -74,6 +77,7 @@ class RequestReservationTest {
                                 runtime.identity()),
                         log);
                 transport.budgets.add(node.getMemoryBudget());
+                budgets.add(node.getMemoryBudget());
                 node.start();
                 return node.getApi();
             }));
@@ -111,6 +115,29 @@ class RequestReservationTest {
     void copiesOfTheFilterOfAScanAreReserved() {
         scenario.runWithVersion(
                 () -> checkReservations(api -> api.runScan(DATASET, QUERY), "query.scan", "columns.select-rows"));
+    }
+
+    /** The scans stay on the workers for the delay of their row selections, and their messages exceed {@code background_messages}. */
+    @Test
+    void concurrentScansDoNotRefuseTheirOwnRowSelections() {
+        Tasks tasks = new Tasks(scenario.cluster.getClientProcess());
+        scenario.runWithVersion(() -> {
+            for (MemoryBudget budget : budgets) {
+                budget.openReservation(MemoryPool.BACKGROUND_MESSAGES)
+                        .forceResize(budget.getLimitBytes(MemoryPool.BACKGROUND_MESSAGES) - (9 << 20));
+            }
+            scenario.cluster.getNetwork().delayCalls(_ -> true, "columns.select-rows", CALL_DELAY);
+
+            List<Answer> answers = tasks.mapParallel(
+                    List.of("worker-0", "worker-1", "worker-2"),
+                    3,
+                    name -> scenario.client.callNode(
+                            scenario.cluster.getNode(name), api -> api.runScan(DATASET, QUERY)));
+
+            assertThat(answers)
+                    .hasSize(3)
+                    .allSatisfy(answer -> assertThat(answer.ids()).isEmpty());
+        });
     }
 
     @Test

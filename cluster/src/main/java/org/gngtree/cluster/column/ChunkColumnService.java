@@ -83,7 +83,8 @@ public final class ChunkColumnService {
                     store, edits, request.chunk, RowFilter.fromBytes(request.filter), Scheduler.WorkClass.BACKGROUND);
             return new SelectReply(matches.rows.toByteArray(), matches.ids.toBytes());
         });
-        new ReplyAdmission(node.memory(), node.rpc()).holdRequests(SELECT_ROWS, FILTER_COPY_COUNT);
+        new ReplyAdmission(node.memory(), node.rpc())
+                .holdRequests(SELECT_ROWS, MemoryPool.ROW_SELECTIONS, FILTER_COPY_COUNT);
     }
 
     /** Returns the file whose replicas can filter {@code chunk}. Without a column file, the row file supplies the ids. */
@@ -115,18 +116,21 @@ public final class ChunkColumnService {
                 .ids);
     }
 
-    /** Returns a test of whether the row of {@code chunk} with an id passes {@code filter}. */
-    public LongPredicate selectIds(Chunk chunk, RowFilter filter) {
-        if (!chunk.hasValues() || filter.isUnconditional()) {
-            boolean passes = filter.acceptsRow(_ -> null);
-            return _ -> passes;
+    /** Returns a test of whether the row of {@code chunk} with an id passes {@code encodedFilter}, which the caller need not keep decoded. */
+    public LongPredicate selectIds(Chunk chunk, byte[] encodedFilter) {
+        if (encodedFilter.length == 0) {
+            return _ -> true;
         }
         SelectReply reply;
         // With the copies of the replica, which is mostly this node, so that the calls of a scan do not refuse each
         // other.
         try (var _ = node.memory()
-                .reserveBytes(MemoryPool.BACKGROUND_SEARCHES, (2 + FILTER_COPY_COUNT) * filter.countEncodedBytes())) {
-            reply = callReplica(getFilteredFileName(chunk), SELECT_ROWS, new SelectRequest(chunk, filter.toBytes()));
+                .reserveBytes(MemoryPool.BACKGROUND_SEARCHES, (2 + FILTER_COPY_COUNT) * (long) encodedFilter.length)) {
+            if (!chunk.hasValues()) {
+                boolean passes = RowFilter.fromBytes(encodedFilter).acceptsRow(_ -> null);
+                return _ -> passes;
+            }
+            reply = callReplica(getFilteredFileName(chunk), SELECT_ROWS, new SelectRequest(chunk, encodedFilter));
         } catch (ApiException error) {
             throw error.getCode() == ErrorCode.NOT_FOUND
                     ? new ApiException(

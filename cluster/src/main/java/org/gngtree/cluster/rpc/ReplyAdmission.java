@@ -46,6 +46,11 @@ public final class ReplyAdmission {
         MemoryPool pool = method.purpose() == RpcMethod.Purpose.QUERY
                 ? MemoryPool.QUERY_MESSAGES
                 : MemoryPool.BACKGROUND_MESSAGES;
+        holdRequests(method, pool, copyCount);
+    }
+
+    /** The same for a method that the handler of another one calls. {@code pool} must follow the pools that the caller holds. */
+    public void holdRequests(RpcMethod<?, ?> method, MemoryPool pool, int copyCount) {
         rpc.wrapHandler(
                 method,
                 handler ->

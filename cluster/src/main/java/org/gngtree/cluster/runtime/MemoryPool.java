@@ -40,6 +40,8 @@ public enum MemoryPool {
     BATCH_SEARCHES(1.0 / 8, 24),
     /** Large range searches, scans and refills of row files. */
     BACKGROUND_SEARCHES(1.0 / 8, 64),
+    /** The messages with which admitted scans filter a chunk. The scans' own messages would otherwise exclude them. */
+    ROW_SELECTIONS(1.0 / 8, 0),
     /** Pieces of files or of the shuffle that this node has requested and not yet consumed. */
     TRANSFERS(1.0 / 16, 16),
     /** Partitions that a worker sorts for the shuffle, samples that it encodes, and the buffers of its index writers. */

@@ -29,6 +29,9 @@ public final class InputScan {
     private static final RpcMethod<Long, Boolean> CANCEL =
             CancellableOperations.defineCancelMethod("query.cancel-scan");
 
+    /** The filter exists in the message and as bytes. Only the selection of a chunk's rows decodes it. */
+    private static final int REQUEST_COPY_COUNT = 2;
+
     private InputScan() {}
 
     public static void registerHandler(NodeContext node, BlobStore store, EditCache edits) {
@@ -41,7 +44,7 @@ public final class InputScan {
                 return reply;
             }
         });
-        new ReplyAdmission(node.memory(), node.rpc()).holdRequests(SCAN, ChunkColumnService.FILTER_COPY_COUNT);
+        new ReplyAdmission(node.memory(), node.rpc()).holdRequests(SCAN, REQUEST_COPY_COUNT);
     }
 
     /** Returns the hits of each query. Ends early if the client of the calling thread's request disconnects. */
@@ -62,11 +65,10 @@ public final class InputScan {
             Runnable checkActive) {
 
         List<Query> queries = request.queries().stream().map(Query::fromBytes).toList();
-        RowFilter filter = RowFilter.fromBytes(request.filter());
         List<HitAccumulator> accumulators =
                 queries.stream().map(query -> new HitAccumulator(query, memory)).toList();
         node.tasks().mapParallel(request.chunks(), node.scheduler().getCoreCount(), chunk -> {
-            List<Hits> hits = scanChunk(node, store, edits, chunk, queries, filter, memory, checkActive);
+            List<Hits> hits = scanChunk(node, store, edits, chunk, queries, request.filter(), memory, checkActive);
             addHits(accumulators, hits);
             return true;
         });
@@ -91,11 +93,11 @@ public final class InputScan {
             EditCache edits,
             Chunk chunk,
             List<Query> queries,
-            RowFilter filter,
+            byte[] encodedFilter,
             RequestMemory memory,
             Runnable checkActive) {
         checkActive.run();
-        LongPredicate passesFilter = new ChunkColumnService(node).selectIds(chunk, filter);
+        LongPredicate passesFilter = new ChunkColumnService(node).selectIds(chunk, encodedFilter);
         long[] deletedIds = edits.listDeletedIds(chunk);
         int dimension = queries.getFirst().getDimension();
         long scanBytes = queries.stream()

@@ -144,6 +144,7 @@ final class ScanPasses {
         List<Chunk> deferredChunks = new ArrayList<>();
         scatter.limitConcurrency(
                         (int) Math.min(HIT_BUDGET / Math.max(1, knnHitCount), memory.computeCallLimit(requestBytes)))
+                .repeatRefusedCalls()
                 .abortOn(CompletableFuture.anyOf(deadline.getExpiry(), operation.getCancellation()))
                 .streamReplies(chunks, reply -> {
                     deferredChunks.addAll(reply.deferredChunks());
