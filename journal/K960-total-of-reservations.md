@@ -28,6 +28,22 @@ with 200 tasks, 32 at once, on two nodes with 1 GiB:
 The last row is the workload of `MemoryBudgetTest.nestedReservationsAcrossNodesFinishAndReleaseEverything`, which timed out after this fix. Its heap went from 1 GiB to 64 MiB, where the total never applies, and that hid the cost.
 `NestedReservationTest` runs all three rows with 1 GiB. It accepts only `overloaded`, and requires that every task ends and releases everything.
 
+**Tasks state their need.** The two tasks that nest large reservations on one node are the load of a file (a decoder, then a chunk) and the build of a shard (its rows, then pieces, an index image and buffers).
+Each now states the nested bytes with its first reservation (`reserveTaskBytes`). Beside another such task, it is admitted only if the total keeps room for the largest stated need, so one can always finish.
+It holds nothing while it waits for the others, and is not refused for that wait. With room in the total, admission is unchanged. In `NestedReservationTest.tasksThatStateTheirNestedBytesAreNotRefused`, eight tasks of 5/16 and 1/2 of the heap
+all finish; without the statement, that test fails with a refusal.
+
+| Option | Why not |
+|---|---|
+| The oldest holder may exceed the total | That is the original bug |
+| A part of the total that only the oldest holder may use | One task can need over half the heap, so the rest would not hold an ordinary build. Two nodes would also choose different holders |
+| A fixed headroom behind each pool | The needs of later pools reach half the heap too |
+| Reserve the nested bytes with the first reservation | Idle bytes would count, so fewer tasks would run on every worker |
+
+**Still open.** A task does not know what its calls need on other nodes, such as the repeated sort of a lost run with very long attributes. Requests state no nested need. A single shard near the limit of half the heap can also
+find no room for its index image beside a full build cache. These still wait for 30 s and get `overloaded`, like the table's workload, which states nothing. They are known from the code and the simulation, not from a real cluster.
+`NestedReservationTest.tasksThatNeedHalfOfEachOthersHeapAreNotRefused` is expected to fail. The refused scans once listed here were [K1051](K1051-scans-refuse-themselves.md).
+
 **Limits.** A heap below the supported 1 GiB counts as 1 GiB here, because the fixed buffers must fit the simulation's heaps of a few kilobytes. Some code still sets a reservation to a size that it has already allocated: messages up to 64 KiB,
 a decoded chunk or manifest that exceeds its estimate, and the catalog. The buffers of [K20](K20-builder-memory.md) lie in the last 1/16.
 

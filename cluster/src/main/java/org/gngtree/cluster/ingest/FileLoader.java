@@ -202,7 +202,13 @@ public final class FileLoader {
         DecoderLimit limit = sources.createDecoderLimit();
         long decoderBytes = sources.estimateDecoderBytes(input, task.options(), limit);
         VectorFile vectorFile = new VectorFile(input, task.options(), file.rowCount(), List.of());
-        try (MemoryBudget.Reservation reservation = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
+        long maxChunkBytes = task.chunkIndexes().stream()
+                .mapToLong(index ->
+                        estimateChunkBytes(task.chunks().getRowCount(index), dimension, /* hasColumns= */ true))
+                .max()
+                .orElse(0);
+        try (MemoryBudget.Reservation reservation =
+                        node.memory().reserveTaskBytes(MemoryPool.DECODERS, decoderBytes, maxChunkBytes);
                 VectorFile.RowCursor cursor = sources.runRead(
                         () -> vectorFile.openCursor(limit.withReserver(reservation::tryGrowWithinTotal)))) {
             if (task.chunkIndexes().isEmpty()) {
@@ -235,12 +241,10 @@ public final class FileLoader {
         int rowCount = task.chunks().getRowCount(index);
         long rowBytes = (long) rowCount * dimension * Float.BYTES;
         DatasetSchema schema = cursor.getFile().getSchema();
-        long maxColumnBytes =
-                schema.labelColumn() == null && schema.attributeColumns().isEmpty()
-                        ? 0
-                        : Math.min((long) rowCount * ChunkColumns.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES);
-        try (MemoryBudget.Reservation reservation = node.memory()
-                .reserveBytes(MemoryPool.IMPORTS, READ_BUFFER_BYTES + rowBytes + LABEL_COPY_COUNT * maxColumnBytes)) {
+        boolean hasColumns =
+                schema.labelColumn() != null || !schema.attributeColumns().isEmpty();
+        try (MemoryBudget.Reservation reservation =
+                node.memory().reserveBytes(MemoryPool.IMPORTS, estimateChunkBytes(rowCount, dimension, hasColumns))) {
             FileChunks.Chunk chunk = sources.runRead(() -> readChunk(task, cursor, index));
             reservation.forceResize(rowBytes
                     + LABEL_COPY_COUNT
@@ -250,6 +254,12 @@ public final class FileLoader {
                                             .sum()));
             storeChunk(task, cursor.getFile(), index, chunk, rowCount);
         }
+    }
+
+    private static long estimateChunkBytes(long rowCount, int dimension, boolean hasColumns) {
+        long maxColumnBytes =
+                hasColumns ? Math.min(rowCount * ChunkColumns.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES) : 0;
+        return READ_BUFFER_BYTES + rowCount * dimension * Float.BYTES + LABEL_COPY_COUNT * maxColumnBytes;
     }
 
     /** The client may not have inspected the file, so its last chunk is not stored before its end is checked. */

@@ -41,6 +41,9 @@ public final class MemoryBudget {
 
     private int waiterCount;
 
+    /** The reservations of {@link #reserveTaskBytes} that hold bytes. */
+    private final SequencedSet<Reservation> taskReservations = new LinkedHashSet<>();
+
     /** The sum of the reservations that count towards the total. */
     private long totalReservedBytes;
 
@@ -107,7 +110,7 @@ public final class MemoryBudget {
 
     /** Returns a reservation of 0 bytes, for {@link Reservation#tryResize}. */
     public Reservation openReservation(MemoryPool pool) {
-        return new Reservation(getState(pool));
+        return new Reservation(getState(pool), 0);
     }
 
     /**
@@ -115,7 +118,16 @@ public final class MemoryBudget {
      * total, which earlier pools may hold, so a lasting one throws {@link ErrorCode#OVERLOADED}.
      */
     public Reservation reserveBytes(MemoryPool pool, long byteCount) {
-        Waiter waiter = addWaiter(pool, byteCount);
+        return reserveTaskBytes(pool, byteCount, 0);
+    }
+
+    /**
+     * Like {@link #reserveBytes(MemoryPool, long)}, for the first reservation of a task that will wait for up to {@code nestedBytes} more in
+     * later pools of this node. Beside other such tasks, it is admitted only if the total keeps room for the largest {@code nestedBytes}, so
+     * that one of them can always finish. It holds nothing while it waits for them, and that wait has no limit.
+     */
+    public Reservation reserveTaskBytes(MemoryPool pool, long byteCount, long nestedBytes) {
+        Waiter waiter = addWaiter(new Reservation(getState(pool), nestedBytes), byteCount);
         boolean wasStalled = false;
         while (!waiter.grant.isDone() && !new Tasks(scheduler).awaitDone(waiter.grant, STALL_CHECK_INTERVAL)) {
             boolean isStalled = isWaitingForTotal(waiter);
@@ -128,7 +140,9 @@ public final class MemoryBudget {
     }
 
     private synchronized boolean isWaitingForTotal(Waiter waiter) {
-        return waiter.reservation.fitsPool(waiter.byteCount) && !waiter.reservation.fitsTotal(waiter.byteCount);
+        return !waiter.reservation.hasOtherTasks()
+                && waiter.reservation.fitsPool(waiter.byteCount)
+                && !waiter.reservation.fitsTotal(waiter.byteCount);
     }
 
     private void refuseWaiter(MemoryPool pool, Waiter waiter) {
@@ -170,7 +184,7 @@ public final class MemoryBudget {
      * and its dependent actions must not block.
      */
     public CompletableFuture<Reservation> startReservation(MemoryPool pool, long byteCount, Duration timeout) {
-        Waiter waiter = addWaiter(pool, byteCount);
+        Waiter waiter = addWaiter(openReservation(pool), byteCount);
         if (!waiter.grant.isDone()) {
             CompletableFuture<Void> timer =
                     timeout.isPositive() ? scheduler.startTimer(timeout) : CompletableFuture.completedFuture(null);
@@ -206,8 +220,8 @@ public final class MemoryBudget {
         return Objects.requireNonNull(pools.get(pool));
     }
 
-    private Waiter addWaiter(MemoryPool pool, long byteCount) {
-        Waiter waiter = new Waiter(openReservation(pool), byteCount, new CompletableFuture<>());
+    private Waiter addWaiter(Reservation reservation, long byteCount) {
+        Waiter waiter = new Waiter(reservation, byteCount, new CompletableFuture<>());
         synchronized (this) {
             if (!waiter.reservation.canResize(byteCount)) {
                 waiter.reservation.state.waiters.add(waiter);
@@ -250,10 +264,12 @@ public final class MemoryBudget {
     /** Bytes of one pool. No method waits, so two holders that both need more cannot deadlock. Thread-safe. */
     public final class Reservation implements AutoCloseable {
         private final PoolState state;
+        private final long nestedBytes;
         private long heldBytes;
 
-        private Reservation(PoolState state) {
+        private Reservation(PoolState state, long nestedBytes) {
             this.state = state;
+            this.nestedBytes = nestedBytes;
         }
 
         /** Returns whether {@link #tryResize} would succeed now. */
@@ -317,7 +333,15 @@ public final class MemoryBudget {
         }
 
         private boolean fitsLimits(long byteCount) {
-            return fitsPool(byteCount) && fitsTotal(byteCount);
+            return fitsPool(byteCount) && fitsTotal(hasOtherTasks() ? byteCount + computeMaxNestedBytes() : byteCount);
+        }
+
+        private boolean hasOtherTasks() {
+            return nestedBytes > 0 && taskReservations.size() > (heldBytes > 0 ? 1 : 0);
+        }
+
+        private long computeMaxNestedBytes() {
+            return taskReservations.stream().mapToLong(task -> task.nestedBytes).reduce(nestedBytes, Math::max);
         }
 
         /** Returns whether all pools together stay within the total if this reservation has {@code byteCount} bytes. */
@@ -358,6 +382,11 @@ public final class MemoryBudget {
             if (state.countsTowardsTotal) {
                 sharedBytes -= computeSharedIncrease(byteCount);
                 totalReservedBytes += byteCount - heldBytes;
+            }
+            if (nestedBytes > 0 && byteCount > 0) {
+                taskReservations.add(this);
+            } else if (nestedBytes > 0) {
+                taskReservations.remove(this);
             }
             buildAndSearchBytes += state.isBuildOrSearch ? byteCount - heldBytes : 0;
             state.reservedBytes += byteCount - heldBytes;

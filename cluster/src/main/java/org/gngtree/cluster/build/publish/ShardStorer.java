@@ -147,8 +147,9 @@ final class ShardStorer implements AutoCloseable {
                     .checkAffordable(
                             BuildColumns.estimateMemoryBytes(rowCount, payloadBytes),
                             "building shard " + request.shardIndex());
-            try (MemoryBudget.Reservation reservation =
-                    node.memory().reserveBytes(MemoryPool.BUILD_TASKS, estimateTaskBytes(payloadBytes))) {
+            long nestedBytes = estimateIndexBytes() + node.memory().getLimitBytes(MemoryPool.TRANSFERS);
+            try (MemoryBudget.Reservation reservation = node.memory()
+                    .reserveTaskBytes(MemoryPool.BUILD_TASKS, estimateTaskBytes(payloadBytes), nestedBytes)) {
                 request.job().checkActive(node.getCatalog());
                 TemporaryFile file = indexFile == null ? store.createTemporaryFile(expectedIndexBytes) : indexFile;
                 indexFile = file;
