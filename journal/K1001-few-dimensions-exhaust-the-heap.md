@@ -15,4 +15,4 @@
 **Tests.** `BuildSizingTest` bounds a task's arrays by its slot, and failed at up to 64 dimensions. `SmallHeapTest.sortRunsAreSizedWithTheIdsOfTheirRows` has a larger slot, with the same bounds per row, since its
 subtrees would otherwise be smaller and their statistics larger.
 
-**A lead.** Before this fix, `verify` of 100M rows of dimension 1 ended a 1 GiB worker once, on an overloaded machine. It checks a whole shard in one slot of fixed size, so the larger shards of earlier versions may still do that.
+**A lead.** Before this fix, `verify` of 100M rows of dimension 1 ended a 1 GiB worker once, on an overloaded machine. That was [K1050](K1050-verify-memory.md).

@@ -44,6 +44,8 @@ abstract class SmallHeapFixture {
     final List<String> openedNames = new ArrayList<>();
     final Map<String, Long> peakBytesByPool = new TreeMap<>();
 
+    Runnable openedFileListener = () -> {};
+
     /** Null for the heap of the workers. */
     @Nullable
     Long coordinatorHeapBytes;
@@ -173,6 +175,7 @@ abstract class SmallHeapFixture {
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
                     if (method.getReturnType() == ByteSource.class) {
                         openedNames.add((String) arguments[0]);
+                        openedFileListener.run();
                     }
                     try {
                         return method.invoke(disk, arguments);

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.BuildRequest;
@@ -231,6 +232,31 @@ class SmallHeapTest extends SmallHeapFixture {
             long rowLimit =
                     scripted.cluster.getCommittedCatalog().builds().get(buildId).subtreeRowLimit();
             assertThat(BuildSizing.estimateRowBytes(rowLimit, 2)).isLessThanOrEqualTo(HEAP_BYTES / 32);
+        });
+    }
+
+    @Test
+    void verificationOfAShardThatWasSizedForALargerHeapReservesItsSize() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        SimulatedNode worker = scripted.cluster.getNode("worker-0");
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(5 * TENTH_HEAP_ROW_COUNT);
+            long buildId = submitBuild(scripted, 1);
+            awaitCommit(scripted, buildId);
+            worker.getMachine().killProcess();
+            budgets.clear();
+            workerHeapBytes = HEAP_BYTES / 2;
+            scripted.cluster.startNode(worker);
+            AtomicLong peakBytes = new AtomicLong();
+            openedFileListener =
+                    () -> peakBytes.accumulateAndGet(getReservedBytes(budgets.getFirst(), "build_tasks"), Math::max);
+
+            assertThat(scripted.client
+                            .callWithRetries("verify", api -> api.verifyVersion(scripted.dataset.getName(), null))
+                            .valid())
+                    .isTrue();
+
+            assertThat(peakBytes.get()).isGreaterThan(2 * budgets.getFirst().getLimitBytes(MemoryPool.BUILD_TASKS));
         });
     }
 

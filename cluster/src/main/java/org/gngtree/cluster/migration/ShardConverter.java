@@ -66,7 +66,14 @@ public final class ShardConverter {
         if (!shard.replicas().contains(node.getName())) {
             transfer.fetchBlob(shard);
         }
-        Blob index = TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> writeFiles(catalog, shard.name()))
+        long buildId = BlobNames.getOwnerId(shard.name());
+        Manifest manifest = manifests.getManifest(catalog, buildId).manifest();
+        long taskBytes = BuildSizing.estimateSubtreeBytes(
+                catalog.requireBuild(buildId).resolveTreeParameters(),
+                manifest.getSummary(BlobNames.getIndex(shard.name())).getRowCount(),
+                manifest.getUpperTree().getDimension());
+        Blob index = TaskSlots.runInSlot(
+                        node, MemoryPool.BUILD_TASKS, taskBytes, () -> writeFiles(catalog, shard.name(), manifest))
                 .withReplicas(List.of(node.getName()));
         List<String> replicas = Stream.concat(Stream.of(node.getName()), shard.replicas().stream())
                 .distinct()
@@ -79,11 +86,10 @@ public final class ShardConverter {
         return index.withReplicas(replicas);
     }
 
-    private Blob writeFiles(Catalog catalog, String shardName) {
+    private Blob writeFiles(Catalog catalog, String shardName, Manifest manifest) {
         BuildKey key = catalog.getBuildKey(BlobNames.getOwnerId(shardName));
         int shardIndex = BlobNames.getIndex(shardName);
         Build build = catalog.requireBuild(key.id());
-        Manifest manifest = manifests.getManifest(catalog, key.id()).manifest();
         ShardSummary summary = manifest.getSummary(shardIndex);
         long expectedBytes = BuildSizing.estimateIndexBytes(
                 build.resolveTreeParameters(),

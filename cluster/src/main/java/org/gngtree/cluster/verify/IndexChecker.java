@@ -7,7 +7,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.workspace.BuildColumns;
+import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.TaskSlots;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.membership.NodeContext;
@@ -20,6 +23,7 @@ import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowReader;
 import org.gngtree.core.frames.ShardAttributes;
+import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.shard.IndexNode;
 import org.gngtree.core.shard.IndexSubtree;
@@ -32,8 +36,11 @@ import org.gngtree.core.shard.ShardVerifier;
 record IndexChecker(NodeContext node, BlobStore store, InputRows inputRows) {
     /** Returns the problems of the index file {@code name}, or throws if only this replica is damaged. */
     List<String> checkIndex(Manifest manifest, BuildKey key, String name) {
-        List<String> problems =
-                TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> findProblems(manifest, key, name));
+        List<String> problems = TaskSlots.runInSlot(
+                node,
+                MemoryPool.BUILD_TASKS,
+                estimateTaskBytes(manifest, name),
+                () -> findProblems(manifest, key, name));
         if (!problems.isEmpty()
                 && !store.checkBlob(
                         node.catalogClient().lookUp(catalog -> catalog.requireBlob(name)),
@@ -41,6 +48,22 @@ record IndexChecker(NodeContext node, BlobStore store, InputRows inputRows) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " on " + node.getName() + " is damaged");
         }
         return problems;
+    }
+
+    /**
+     * Counts the rows with their recomputed tree, the opened index, and the labels and attributes. A shard can exceed a slot by far if an
+     * earlier release or a worker with a larger heap has sized it.
+     */
+    private long estimateTaskBytes(Manifest manifest, String name) {
+        TreeParameters parameters = manifest.getUpperTree().getParameters();
+        int dimension = manifest.getUpperTree().getDimension();
+        long rowCount = manifest.getSummary(BlobNames.getIndex(name)).getRowCount();
+        long indexBytes = BuildSizing.estimateIndexBytes(parameters, rowCount, dimension);
+        Blob blob = node.getCatalog().blobs().get(name);
+        long payloadBytes = blob == null ? 0 : Math.max(0, blob.size() - indexBytes);
+        return BuildSizing.estimateSubtreeBytes(parameters, rowCount, dimension)
+                + indexBytes
+                + BuildColumns.estimateMemoryBytes(rowCount, payloadBytes);
     }
 
     /** Reads all rows first, because a unit of work must not wait for the network. */
