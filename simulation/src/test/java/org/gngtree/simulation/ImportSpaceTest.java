@@ -275,12 +275,12 @@ class ImportSpaceTest {
     }
 
     @Test
-    void smallImportSurvivesDisksThatAreFullForAMinute() {
+    void smallImportSurvivesDisksThatAreFullForFortySeconds() {
         runScenario(() -> {
             long importId = beginImport("small", CHUNK_ROW_COUNT, true).id();
             setUsableBytes(_ -> true, 0);
             CompletableFuture<Void> upload = client.startTask(() -> uploadChunks(importId, 1));
-            client.sleep(Duration.ofMinutes(1));
+            client.sleep(Duration.ofSeconds(40));
             setUsableBytes(_ -> true, 6_000_000);
 
             upload.join();
@@ -363,8 +363,9 @@ class ImportSpaceTest {
     }
 
     /** The clients retry a request for two minutes. */
+    /** The command and both clients retry for one minute by default. */
     private void assertRefusedInTime(Runnable request, ErrorCode expectedCode, String expectedMessagePart) {
-        CompletableFuture<Void> timeout = scripted.cluster.getClientProcess().startTimer(Duration.ofMinutes(2));
+        CompletableFuture<Void> timeout = scripted.cluster.getClientProcess().startTimer(Duration.ofMinutes(1));
         assertRefused(request, expectedCode, expectedMessagePart);
         assertThat(timeout).isNotDone();
     }

@@ -58,9 +58,9 @@ public final class ImportSupervisor {
 
     /**
      * A shortage of space that has lasted this long is no outage any more, and gets a final answer although that frees no space. Clients
-     * retry for two minutes.
+     * retry for one minute.
      */
-    private static final Duration SHORTAGE_TIMEOUT = Duration.ofSeconds(90);
+    private static final Duration SHORTAGE_TIMEOUT = Duration.ofSeconds(45);
 
     /** How long the workers take to delete the chunks of an aborted import and report the space. */
     private static final Duration DELETION_REPORT_DELAY = Duration.ofSeconds(5);
