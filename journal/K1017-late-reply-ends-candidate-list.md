@@ -6,4 +6,4 @@
 
 **Fix.** Searches, scans and column reads count a reply through one method, which ignores a reply to an ended step.
 
-**Test.** `MemoryBudgetTest.onlyTheReplyToARunningStepFailsItsDeadline`. No test in CI pauses a worker during a list.
+**Test.** `MemoryBudgetTest.onlyTheReplyToARunningStepFailsItsDeadline`, which fails with "the request has ended" if the method ignores no reply. No test in CI pauses a worker during a list.

@@ -10,4 +10,4 @@
 
 **Measured** once with the tester's script: ready after 1 s, and the 400th build took 0.14 s instead of 0.77 s.
 
-**Test.** None in the suite: the behaviour is the same, and tests assert no speed. A full cache is still summed for each load.
+**Test.** `ManyDatasetsTest` counts the visits of cache entries while a 41st dataset is built: 81, and 801 if the cache always sums them. It does not cover the lookup of the version. A full cache is still summed for each load.
