@@ -20,3 +20,5 @@ At feature level 1, which has no such field, the query submits a build only if t
 An import token can also delete rows, with `--replace-by`. That is the role's documented scope, and the audit log records the count ([K770](K770-audit-edit-results.md)).
 
 **Tests.** `UnindexedRowsTest.queryRetiresNoVersion` at both levels, and `CatalogTest.provisionalVersionsRetireOnlyEachOther`.
+
+**The simulation's check** still allowed only the retention in all, and a seed later met a provisional version beside a regular one. It now bounds each kind by the retention, as the manual does.

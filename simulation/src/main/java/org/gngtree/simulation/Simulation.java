@@ -8,14 +8,17 @@ import java.util.function.Consumer;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.VerifyReport;
+import org.gngtree.cluster.catalog.Command;
 import org.gngtree.simulation.check.BuildHistory;
 import org.gngtree.simulation.check.DatasetHistory;
 import org.gngtree.simulation.check.FileMonitor;
 import org.gngtree.simulation.check.LeaderTrafficMeter;
 import org.gngtree.simulation.check.LeaseMonitor;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.fault.FaultInjector;
 import org.gngtree.simulation.fault.Faults;
 import org.gngtree.simulation.runtime.EventLoop;
@@ -60,6 +63,14 @@ public final class Simulation {
                     "dataset-" + index,
                     scenario.dimension(),
                     scenario.shape().settings().trainingVariant());
+            cluster.addListener(new ClusterListener() {
+                @Override
+                public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+                    if (committed) {
+                        history.recordProvisionalVersions(cluster.getCommittedCatalog());
+                    }
+                }
+            });
             workloads.add(new DatasetWorkload(cluster, history, buildHistory, builds, scenario.rowCount()));
         }
     }

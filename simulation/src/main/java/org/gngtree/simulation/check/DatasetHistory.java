@@ -8,8 +8,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildState;
@@ -20,6 +22,8 @@ import org.gngtree.api.DatasetAnswer;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
@@ -44,6 +48,7 @@ public final class DatasetHistory {
     private final List<RecordedAnswer> answers = new ArrayList<>();
     private final List<RecordedCandidates> candidateLists = new ArrayList<>();
     private final Map<Long, String> digestsByBuild = new HashMap<>();
+    private final Set<Long> provisionalVersions = new TreeSet<>();
 
     private long acknowledgedRowCount;
     private long acknowledgedVersion;
@@ -108,6 +113,16 @@ public final class DatasetHistory {
         rollbackTargets.add(targetVersion);
     }
 
+    /** Records the versions that queries have caused. They have their own retention, and a status does not mark them. */
+    public void recordProvisionalVersions(Catalog catalog) {
+        Dataset dataset = catalog.datasets().get(name);
+        if (dataset != null) {
+            dataset.versions().stream()
+                    .filter(version -> version.provisional() != null)
+                    .forEach(version -> provisionalVersions.add(version.number()));
+        }
+    }
+
     void acknowledgeVersion(long version) {
         acknowledgedVersion = Math.max(acknowledgedVersion, version);
     }
@@ -122,8 +137,12 @@ public final class DatasetHistory {
                 latestVersion >= minVersion,
                 "version-lost",
                 () -> status + " lacks acknowledged version " + minVersion);
+        long provisionalCount = status.versions().stream()
+                .filter(version -> provisionalVersions.contains(version.version()))
+                .count();
         trace.require(
-                status.versions().size() <= status.retainedVersionCount(),
+                Math.max(provisionalCount, status.versions().size() - provisionalCount)
+                        <= status.retainedVersionCount(),
                 "retention",
                 () -> status + " has more versions than it retains");
         for (DatasetStatus.Version version : status.versions()) {
