@@ -184,6 +184,21 @@ class RequestReservationTest {
         });
     }
 
+    /** K1052: such a character takes 2 bytes in each of a coordinator's two catalogs, and up to 2.2 in each of three encoded snapshots. */
+    @Test
+    void importsAreRefusedBeforeTheirSnapshotsExceedTheHeap() {
+        long heapBytes = 8 << 20;
+        ScriptedCluster scripted = createCluster(heapBytes);
+        scripted.runUnchecked(() -> {
+            int openedCount = 0;
+            while (openedCount < 64 && tryOpenImport(scripted, "import-" + openedCount, "指")) {
+                openedCount++;
+            }
+
+            assertThat(openedCount * 32 * 980 * (2 * 2 + 3 * 2.2)).isBetween(heapBytes / 4.0, heapBytes * 2 / 3.0);
+        });
+    }
+
     @Test
     void chunksAreRefusedBeforeTheirFileNamesExceedTheHeapAndAcceptedAfterAnAbort() {
         long heapBytes = 1 << 20;
@@ -239,10 +254,15 @@ class RequestReservationTest {
                 new ClusterShape(1, 1, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings));
     }
 
-    /** Opens an import with 32 file names of about 1,000 characters, and returns false if that is refused. */
     private static boolean tryOpenImport(ScriptedCluster scripted, String key) {
+        return tryOpenImport(scripted, key, "x");
+    }
+
+    /** Opens an import with 32 file names of about 1,000 characters, and returns false if that is refused. */
+    private static boolean tryOpenImport(ScriptedCluster scripted, String key, String character) {
         Map<String, String> fingerprints = new TreeMap<>();
-        IntStream.range(0, 32).forEach(index -> fingerprints.put(key + "/" + index + "x".repeat(980), "file-" + index));
+        IntStream.range(0, 32)
+                .forEach(index -> fingerprints.put(key + "/" + index + character.repeat(980), "file-" + index));
         ImportRequest request = new ImportRequest(1, 0, null, fingerprints, false);
         try {
             scripted.client.callNode(

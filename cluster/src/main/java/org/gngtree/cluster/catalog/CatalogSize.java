@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -149,8 +150,12 @@ public record CatalogSize(long copyBytes, long blobCount) {
         return BYTES_PER_ENTRY + measureText(Objects.requireNonNullElse(text, ""));
     }
 
+    /**
+     * Includes the text's share of encoded snapshots, since it may be incompressible. A node holds the previous snapshot while it encodes
+     * the next, and that one twice. See journal/K1052-snapshot-memory.md.
+     */
     private static long measureText(String text) {
-        return (long) Character.BYTES * text.length();
+        return text.length() + 2L * text.getBytes(StandardCharsets.UTF_8).length;
     }
 
     private static <T> long sumBytes(@Nullable Collection<T> records, ToLongFunction<T> sizeFunction) {
