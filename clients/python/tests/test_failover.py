@@ -100,7 +100,12 @@ def test_queries_go_to_the_healthy_endpoints_in_turn(cluster, dataset, monkeypat
 
 @pytest.mark.parametrize(
     ("route", "code", "expected_seconds"),
-    [("query-batch", "overloaded", 300), ("query-batch", "unavailable", 60), ("query", "overloaded", 60)],
+    [
+        ("query-batch", "overloaded", 300),
+        ("candidates", "overloaded", 300),
+        ("query-batch", "unavailable", 60),
+        ("query", "overloaded", 60),
+    ],
 )
 def test_only_a_refused_batch_is_retried_for_five_timeouts(monkeypatch, route, code, expected_seconds):
     clock = Mock(monotonic=Mock(return_value=0.0))

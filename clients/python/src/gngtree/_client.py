@@ -33,7 +33,7 @@ class Client:
         request_timeout: Seconds that one attempt may take.
         failover_timeout: Seconds that a node may answer neither the request nor a liveness probe.
         retry_timeout: Seconds after its first failure during which a request is retried; 0 makes one attempt.
-            For a refused batch it is five times as long.
+            For a refused batch or candidate list it is five times as long.
     """
 
     def __init__(

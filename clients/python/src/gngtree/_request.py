@@ -27,7 +27,8 @@ class Request:
 
     @property
     def is_query_batch(self) -> bool:
-        return self.path.endswith("/query-batch")
+        """A candidate list counts, because the nodes admit and refuse its vectors as batches."""
+        return self.path.endswith(("/query-batch", "/candidates"))
 
 
 def encode_json(fields: JsonObject) -> bytes:

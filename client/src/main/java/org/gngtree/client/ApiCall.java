@@ -29,6 +29,7 @@ record ApiCall(
         boolean longRunning) {
 
     static final String QUERY_BATCH_SUFFIX = "/query-batch";
+    static final String CANDIDATES_SUFFIX = "/candidates";
 
     /** The keys that reach a node unchanged. The HTTP client replaces other characters, so different keys would collide. */
     private static final Pattern KEY_PATTERN = Pattern.compile("(?! )\\p{Print}+(?<! )");
@@ -118,8 +119,9 @@ record ApiCall(
         return new ApiCall(method, path, body, key == null ? newId : key, newId, longRunning);
     }
 
+    /** A candidate list counts, because the nodes admit and refuse its vectors as batches. */
     boolean isQueryBatch() {
-        return path.endsWith(QUERY_BATCH_SUFFIX);
+        return path.endsWith(QUERY_BATCH_SUFFIX) || path.endsWith(CANDIDATES_SUFFIX);
     }
 
     ApiCall markLongRunning() {

@@ -12,6 +12,7 @@ public sealed interface CandidatesCalls extends CandidatesApi permits GngTreeCli
     default CandidateList findCandidates(String dataset, CandidatesRequest request) {
         return getConnection()
                 .getDatasetCaller()
-                .fetchCandidates(dataset, ApiCall.createForDataset("POST", dataset, "/candidates"), request);
+                .fetchCandidates(
+                        dataset, ApiCall.createForDataset("POST", dataset, ApiCall.CANDIDATES_SUFFIX), request);
     }
 }

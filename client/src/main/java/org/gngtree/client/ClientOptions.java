@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     verification or scan counts from when the node last confirmed that it is serving the call.
  * @param failoverTimeout how long a node may answer neither a request nor a liveness probe before the next is tried
  * @param retryTimeout how long after its first failure a call is still retried; zero turns retries off. For a refused
- *     batch it is five times as long
+ *     batch or candidate list it is five times as long
  */
 public record ClientOptions(
         List<URI> endpoints,

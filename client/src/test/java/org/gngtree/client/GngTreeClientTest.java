@@ -17,10 +17,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.CandidatesRequest;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.GroupBy;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -159,6 +161,20 @@ class GngTreeClientTest {
         GngTreeClient client = cluster.createClient(options -> options.withRetryTimeout(Duration.ofSeconds(3)));
 
         assertThat(client.runQueryBatch("refused", batch)).hasSize(1);
+    }
+
+    /** The first six pauses take at least 1.5 s, which exceeds the retry timeout. */
+    @Test
+    void refusedCandidateListIsRetriedBeyondTheRetryTimeout() throws IOException {
+        CandidatesRequest request = CandidatesRequest.createBuilder(new float[1][1], GroupBy.fromColumn("person"))
+                .build();
+        AtomicInteger attemptCount = new AtomicInteger();
+        cluster.addNode(call -> attemptCount.incrementAndGet() <= 7
+                ? Reply.createError(ErrorCode.OVERLOADED, "too many queries")
+                : new Reply(200, "{\"candidates\": [], \"version\": 1, \"revision\": 1}"));
+        GngTreeClient client = cluster.createClient(options -> options.withRetryTimeout(Duration.ofMillis(1500)));
+
+        assertThat(client.findCandidates("refused", request).candidates()).isEmpty();
     }
 
     @Test
