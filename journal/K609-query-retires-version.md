@@ -21,4 +21,4 @@ An import token can also delete rows, with `--replace-by`. That is the role's do
 
 **Tests.** `UnindexedRowsTest.queryRetiresNoVersion` at both levels, and `CatalogTest.provisionalVersionsRetireOnlyEachOther`.
 
-**The simulation's check** still allowed only the retention in all, and a seed later met a provisional version beside a regular one. It now bounds each kind by the retention, as the manual does.
+**The simulation's check** still allowed only the retention in all, and a seed later met a provisional version beside a regular one. It now bounds each kind by the retention, as the manual does. Its count of builds per idempotency key likewise leaves out the automatic ones.

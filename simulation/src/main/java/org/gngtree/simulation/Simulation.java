@@ -68,6 +68,7 @@ public final class Simulation {
                 public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
                     if (committed) {
                         history.recordProvisionalVersions(cluster.getCommittedCatalog());
+                        buildHistory.recordAutomaticBuilds(cluster.getCommittedCatalog());
                     }
                 }
             });

@@ -8,15 +8,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.cluster.catalog.BuildPhase;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.simulation.runtime.Trace;
 
 /** The builds that clients submitted, the furthest status that any client has seen of each, and their checks. */
 public final class BuildHistory {
     private final Trace trace;
+    private final Set<Long> automaticBuildIds = new TreeSet<>();
     private final SortedMap<Long, Submission> submissions = new TreeMap<>();
     private final Map<Long, BuildStatus> furthestStatuses = new HashMap<>();
     private final Set<Long> cancelRequestedIds = new HashSet<>();
@@ -91,13 +94,23 @@ public final class BuildHistory {
         statuses.forEach(status -> checkStatus(status, earlierStatuses));
     }
 
-    /** Checks that the final listing has exactly one build per idempotency key and scheduled run. */
+    /** Records the builds that the cluster has submitted for the sake of queries, which a status does not mark. */
+    public void recordAutomaticBuilds(Catalog catalog) {
+        catalog.builds().values().stream()
+                .filter(build -> build.specification().provisional() != null)
+                .forEach(build -> automaticBuildIds.add(build.id()));
+    }
+
+    /** Checks that the final listing has exactly one build per idempotency key and scheduled run, besides the automatic ones. */
     public void checkOutcome(List<BuildStatus> statuses) {
         checkListing(statuses, captureStatuses());
+        long buildCount = statuses.stream()
+                .filter(status -> !automaticBuildIds.contains(status.id()))
+                .count();
         trace.require(
-                statuses.size() == submissions.size(),
+                buildCount == submissions.size(),
                 "build-accounting",
-                () -> submissions.size() + " idempotency keys created " + statuses.size() + " builds");
+                () -> submissions.size() + " idempotency keys created " + buildCount + " builds");
     }
 
     private static boolean isBehind(BuildStatus status, BuildStatus earlier) {
