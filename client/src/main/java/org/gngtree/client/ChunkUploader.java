@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.ErrorCode;
@@ -32,6 +33,7 @@ public final class ChunkUploader implements AutoCloseable {
     private static final int MAX_UPLOADS_PER_FULL_CHUNK = 4;
 
     private final long importId;
+    private final UnaryOperator<ApiException> errorMapper;
     private final List<String> chunkEndpoints;
 
     /** One view per endpoint. After a failure it stays with another endpoint, so a paused worker costs one timeout. */
@@ -66,6 +68,13 @@ public final class ChunkUploader implements AutoCloseable {
 
     /** Creates an uploader for {@code session}. {@code maxRowBytes} limits the size of a row's values, label and attributes. */
     public ChunkUploader(GngTreeClient client, ImportSession session, int maxRowBytes) {
+        this(client, session, maxRowBytes, UnaryOperator.identity());
+    }
+
+    /** Like the public constructor. The error of a refused upload passes through {@code errorMapper}. */
+    ChunkUploader(
+            GngTreeClient client, ImportSession session, int maxRowBytes, UnaryOperator<ApiException> errorMapper) {
+        this.errorMapper = errorMapper;
         importId = session.id();
         chunkEndpoints = session.chunkEndpoints().stream()
                 .map(ChunkUploader::normalizeEndpoint)
@@ -116,6 +125,8 @@ public final class ChunkUploader implements AutoCloseable {
                     client.uploadColumns(importId, chunkIndex, columns);
                 }
                 client.getConnection().uploadChunk(importId, chunkIndex, fileName, slot.buffer, byteCount);
+            } catch (ApiException error) {
+                recordFailure(errorMapper.apply(error));
             } catch (RuntimeException exception) {
                 recordFailure(exception);
             } catch (Error error) {

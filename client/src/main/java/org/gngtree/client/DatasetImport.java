@@ -6,6 +6,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DatasetSchema;
@@ -28,6 +30,8 @@ import org.gngtree.api.ImportSession;
  * }
  */
 public final class DatasetImport implements AutoCloseable {
+    private static final Pattern CHUNK_ROW = Pattern.compile("(\\d{1,9}) of chunk (\\d{1,9})\\b");
+
     private final GngTreeClient client;
     private final ImportSession session;
     private final int dimension;
@@ -49,7 +53,11 @@ public final class DatasetImport implements AutoCloseable {
         chunkColumns = new ColumnBuffer(schema);
         int maxColumnBytes =
                 schema.labelColumn() == null && schema.attributeColumns().isEmpty() ? 0 : ChunkColumns.MAX_LABEL_BYTES;
-        uploader = new ChunkUploader(client, session, dimension * Float.BYTES + maxColumnBytes);
+        uploader = new ChunkUploader(
+                client,
+                session,
+                dimension * Float.BYTES + maxColumnBytes,
+                error -> renumberRow(error, session.maxChunkRowCount()));
         chunk = FloatBuffer.allocate(session.maxChunkRowCount() * dimension);
     }
 
@@ -140,6 +148,16 @@ public final class DatasetImport implements AutoCloseable {
             }
         }
         uploader.throwFirstFailure();
+    }
+
+    /** The cluster counts rows from the start of their chunk, which the caller does not know. */
+    private static ApiException renumberRow(ApiException error, int chunkRowCount) {
+        Matcher matcher = CHUNK_ROW.matcher(String.valueOf(error.getMessage()));
+        if (error.getCode() != ErrorCode.INVALID_REQUEST || !matcher.find()) {
+            return error;
+        }
+        long row = Long.parseLong(matcher.group(2)) * chunkRowCount + Long.parseLong(matcher.group(1));
+        return new ApiException(error.getCode(), matcher.replaceFirst(row + " of the import"), error);
     }
 
     private void startUpload() {

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import org.gngtree.api.ChunkColumns;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
@@ -129,6 +130,24 @@ class DatasetImportTest {
         }
 
         assertThat(controlRequests).containsExactly("POST /v1/datasets/prints/imports", "DELETE /v1/imports/9");
+    }
+
+    @Test
+    void refusalCountsRowsFromTheStartOfTheImport() throws IOException {
+        addNode(request -> request.line().endsWith("/1/labels")
+                ? Reply.createError(ErrorCode.INVALID_REQUEST, "label 2 of chunk 1 has 1025 bytes")
+                : STORED);
+
+        try (DatasetImport upload = DatasetImport.begin(cluster.createClient(), "prints", REQUEST)) {
+            assertThatThrownBy(() -> {
+                        upload.addRows(
+                                new float[12],
+                                6,
+                                new ChunkColumns(List.of("a", "b", "c", "d", "e", "f".repeat(1025)), null));
+                        upload.commitRows();
+                    })
+                    .hasMessage("label 5 of the import has 1025 bytes");
+        }
     }
 
     private FakeNode addNode(FakeNode.Handler uploadHandler) throws IOException {

@@ -14,6 +14,7 @@ import org.gngtree.api.ExportSession;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exports beside changes of the dataset, and restores in a new cluster. */
 class ExportTest {
@@ -94,6 +95,32 @@ class ExportTest {
             scenario.awaitErasure();
             assertThatThrownBy(() -> client.callWithRetries("download", api -> api.getExportPart(DATASET, id, 0)))
                     .hasMessageContaining("its client sent nothing for 15 minutes");
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K772: the repetition of an interrupted restore uploads every part again")
+    void repeatedRestoreKeepsTheStoredParts() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("a.csv", 2, _ -> "p0");
+            DeletionScenario.Export export = scenario.exportDataset(() -> {});
+            long firstId = client.callWithRetries(
+                            "restore", api -> api.beginRestore("copy", export.manifest(), "first"))
+                    .id();
+            client.runWithRetries(
+                    "upload",
+                    api -> api.uploadRestorePart(
+                            "copy", firstId, 0, export.parts().get(0)));
+
+            long id = client.callWithRetries("restore", api -> api.beginRestore("copy", export.manifest(), "second"))
+                    .id();
+            client.runWithRetries(
+                    "upload",
+                    api -> api.uploadRestorePart("copy", id, 1, export.parts().get(1)));
+
+            assertThat(client.callWithRetries("commit", api -> api.commitImport(id, 2))
+                            .rowCount())
+                    .isEqualTo(2L * DeletionScenario.CHUNK_ROW_COUNT);
         });
     }
 
