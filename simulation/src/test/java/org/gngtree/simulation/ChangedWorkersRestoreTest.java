@@ -35,8 +35,17 @@ class ChangedWorkersRestoreTest {
     private static final int FILE_ROW_COUNT = 100;
 
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
-    private final DeletionScenario scenario = new DeletionScenario(
-            new ScriptedCluster(NodeFactory.createWithLevels(() -> featureLevels), ScriptedCluster.createShape(3, 1)));
+    private boolean workersHaveCurrentConfiguration = true;
+    private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(
+            (descriptor, settings, runtime, log) -> NodeFactory.createWithLevels(() -> featureLevels)
+                    .startNode(
+                            descriptor,
+                            log != null || workersHaveCurrentConfiguration
+                                    ? settings
+                                    : settings.withConfiguredWorkers(List.of()),
+                            runtime,
+                            log),
+            ScriptedCluster.createShape(3, 1)));
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 
@@ -201,6 +210,7 @@ class ChangedWorkersRestoreTest {
     @ParameterizedTest(name = "the worker returns: {0}")
     @ValueSource(booleans = {true, false})
     void erasureWaitsForAWorkerThatTheCatalogLacks(boolean workerReturns) {
+        workersHaveCurrentConfiguration = false;
         scenario.scripted.runUnchecked(() -> {
             scenario.importFile("base.csv", 1, row -> "p" + row / 50);
             Runnable restoreLog = cluster.backUpLog();
@@ -211,7 +221,12 @@ class ChangedWorkersRestoreTest {
             client.sleep(Duration.ofMinutes(4));
 
             assertThat(scenario.getErasureStatus().pendingRowCount()).isEqualTo(50);
-            assertThat(scenario.getErasureStatus().unreachableNodes()).isEqualTo(addedWorkers);
+            SimulatedNode worker = cluster.getNode("worker-0");
+            assertThat(client.callNode(worker, api -> api.getErasureStatus(DATASET))
+                            .unreachableNodes())
+                    .isEqualTo(addedWorkers);
+            assertThat(client.callNode(worker, api -> api.listOrphanedFiles()).unreachableNodes())
+                    .isEqualTo(addedWorkers);
 
             if (workerReturns) {
                 startLateWorker(addedWorkers.getFirst());

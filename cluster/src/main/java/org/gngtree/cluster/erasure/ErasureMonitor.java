@@ -28,9 +28,9 @@ import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputReaders;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.UnknownWorkers;
 import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -77,11 +77,12 @@ public final class ErasureMonitor {
         Catalog catalog = leadership.getCatalog();
         List<EditHistory> histories = EditHistory.listHistories(catalog);
         if (histories.stream().allMatch(history -> listReleasedEdits(history).isEmpty())
-                || catalog.members().keySet().stream().anyMatch(leadership::hasHeartbeatTimedOut)) {
+                || catalog.members().keySet().stream().anyMatch(leadership::hasHeartbeatTimedOut)
+                || !UnknownWorkers.listLocalNames(node, catalog).isEmpty()) {
             return;
         }
         SortedMap<String, UnlistedOwners> replies = surveyNodes(catalog);
-        if (replies.size() < listStoringNodes(catalog).size()
+        if (replies.size() < catalog.members().size()
                 || !listOmittedDirectories(replies).isEmpty()) {
             return;
         }
@@ -132,13 +133,15 @@ public final class ErasureMonitor {
                 .mapToLong(InputReaders.ErasableChunk::countEditedRows)
                 .sum();
         SortedMap<String, UnlistedOwners> replies = pendingEdits.isEmpty() ? new TreeMap<>() : surveyNodes(catalog);
-        Set<String> unreachableNodes = listStoringNodes(catalog).stream()
+        SortedSet<String> nodeNames = new TreeSet<>(catalog.members().keySet());
+        nodeNames.addAll(UnknownWorkers.fetchNames(node, catalog));
+        Set<String> unreachableNodes = nodeNames.stream()
                 .filter(member -> !catalog.members().containsKey(member)
                         || (!replies.containsKey(member) && node.catalogClient().hasHeartbeatTimedOut(member)))
                 .collect(Collectors.toSet());
         Predicate<Long> isBlocking =
                 ownerId -> pendingEdits.stream().anyMatch(edit -> mayHoldRows(catalog, name, edit, ownerId));
-        List<String> unconfirmedNodes = listStoringNodes(catalog).stream()
+        List<String> unconfirmedNodes = nodeNames.stream()
                 .filter(member -> replies.containsKey(member)
                         ? replies.get(member).garbage.stream().anyMatch(isBlocking)
                         : !pendingEdits.isEmpty())
@@ -176,15 +179,6 @@ public final class ErasureMonitor {
                         : List.copyOf(dataset.input().edits().exports().keySet()),
                 streamOpenImportIds(catalog).filter(isBlocking).sorted().toList(),
                 listOmittedDirectories(replies));
-    }
-
-    /** Returns the nodes that must confirm an erasure: the members, and the workers that a restored catalog lacks. */
-    private List<String> listStoringNodes(Catalog catalog) {
-        return Stream.concat(
-                        catalog.members().keySet().stream(),
-                        catalog.listUnknownWorkers(node.settings().configuredWorkers()).stream()
-                                .map(NodeDescriptor::name))
-                .toList();
     }
 
     private static List<OmittedDirectory> listOmittedDirectories(SortedMap<String, UnlistedOwners> replies) {

@@ -31,6 +31,7 @@ import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.QuorumReadService;
+import org.gngtree.cluster.membership.UnknownWorkers;
 import org.gngtree.cluster.migration.ShardMigration;
 import org.gngtree.cluster.monitor.ClusterInspector;
 import org.gngtree.cluster.orphan.OrphanReportRecorder;
@@ -117,6 +118,10 @@ final class Coordinator {
                                 .admitCommand(command, () -> leadership.appendCommand(command))));
         registerLeaderHandler(LeaderMethods.REMOVE_NODE, Leadership::removeNode);
         registerLeaderHandler(LeaderMethods.ADD_VOTER, Leadership::addVoter);
+        registerLeaderHandler(
+                UnknownWorkers.LIST,
+                (leadership, _) -> UnknownWorkers.listLocalNames(node, leadership.getCatalog())
+                        .toArray(String[]::new));
         registerLeaderHandler(
                 Schedules.SET,
                 (leadership, request) -> leadership.appendCommand(request.createCommand(

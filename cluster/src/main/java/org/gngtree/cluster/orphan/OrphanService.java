@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OrphanApi;
@@ -26,6 +27,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.DeletedDatasetEdits;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.UnknownWorkers;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.RequestContext;
@@ -81,8 +83,9 @@ public final class OrphanService implements OrphanApi {
                 copiesByName.entrySet().stream()
                         .map(entry -> describeFile(entry.getKey(), entry.getValue()))
                         .toList(),
-                catalog.members().keySet().stream()
+                Stream.concat(catalog.members().keySet().stream(), UnknownWorkers.fetchNames(node, catalog).stream())
                         .filter(name -> !filesByNode.containsKey(name))
+                        .distinct()
                         .toList());
     }
 

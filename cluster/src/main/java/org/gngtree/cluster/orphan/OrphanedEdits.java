@@ -25,6 +25,7 @@ import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.UnknownWorkers;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
@@ -67,8 +68,7 @@ public final class OrphanedEdits {
                 .forEach(name -> holdersByName
                         .computeIfAbsent(name, _ -> new ArrayList<>())
                         .add(worker)));
-        catalog.listUnknownWorkers(node.settings().configuredWorkers())
-                .forEach(worker -> silentWorkers.add(worker.name()));
+        silentWorkers.addAll(UnknownWorkers.fetchNames(node, catalog));
         for (String name : listNames(BlobKind.EDIT)) {
             if (wasAborted(catalog, name)) {
                 abortedNames.add(name);
