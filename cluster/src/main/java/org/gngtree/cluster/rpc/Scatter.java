@@ -134,7 +134,10 @@ public final class Scatter<I, R> {
         return this;
     }
 
-    /** Hedges a call only after {@code nanos} without progress, whatever the policy's delay, unless its node counts as slow. Returns this scatter. */
+    /**
+     * Hedges a call only after {@code nanos} without progress, whatever the policy's delay, unless its node counts as slow. While that is
+     * positive, a call is reported as overdue only after a failed progress check, because it may merely be queued. Returns this scatter.
+     */
     public Scatter<I, R> requireStallDuration(LongSupplier nanos) {
         minStallNanos = nanos;
         return this;
@@ -536,6 +539,7 @@ public final class Scatter<I, R> {
             long delayNanos = hedgePolicy.getDelayNanos(durations, Math.min(topGroupCount, maxGroupCount));
             long reportDelayNanos =
                     HedgePolicy.OVERDUE.getDelayNanos(durations, Math.min(topGroupCount, maxGroupCount));
+            long stallNanos = minStallNanos.getAsLong();
             groups.stream().filter(group -> !group.isNeeded()).forEach(Group::cancelCall);
             groups.removeIf(group -> group.call == null);
             for (Group group : List.copyOf(groups)) {
@@ -543,9 +547,8 @@ public final class Scatter<I, R> {
                     continue;
                 }
                 long elapsedNanos = group.progress.getUnconfirmedNanos(nanoTime);
-                // In an overload, the progress check comes later than the report would.
                 if (elapsedNanos > reportDelayNanos
-                        && (progressCheck == null || group.progress.hasFailedCheck(nanoTime))) {
+                        && (stallNanos == 0 || progressCheck == null || group.progress.hasFailedCheck(nanoTime))) {
                     stragglers.reportOverdueCall(group.node);
                 }
                 if (group.isSubstituted) {
@@ -568,7 +571,7 @@ public final class Scatter<I, R> {
                         (hedgesSubstitutesEarly || group.excludedNodes.isEmpty()) && !isHedgingPostponed.getAsBoolean();
                 if ((isOverdue || (mayHedgeEarly && elapsedNanos > delayNanos))
                         && hasFailedProgressCheck(group, nanoTime)
-                        && group.progress.confirmStall(minStallNanos.getAsLong(), nanoTime)
+                        && group.progress.confirmStall(stallNanos, nanoTime)
                         && (isOverdue ? selector.tryAdmitFailover(group.node) : substituteBudget.getAsBoolean())) {
                     hedgeGroup(group);
                 }
