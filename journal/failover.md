@@ -48,7 +48,7 @@ That cluster was far from saturation, and its latencies show no gain.
   shards again without deferral if a row is unavailable.
 - **The busiest substitute can still get half a worker's shards.** With random permutations it got five in two of five pairs. Rotating the strata
   gives each worker 7 or 8 distinct second replicas, yet three of five pairs still put four or five shards on one survivor. The likely cause is a
-  shared copyset, whose third member then gets two shards of each; a fifth of all pairs share one. Eight copysets would halve that load and double the 5.7%.
+  shared copyset, whose third member then gets two shards of each; a fifth of all pairs share one. Eight copysets would halve that load and double the 5.7%; [workers with many shards now use them](shared-copysets.md).
 - **Charging every refusal to the budget failed queries** while a single worker was slow and the others idle: 9 of 1,200 on six simulated workers.
   Refusals by the first two nodes of a scatter now count as failover, whatever its width.
 - **The budget for refused calls also applied to pulls,** whose "budget" was the condition that no source is sorting. By the code, a pull from 16 or more

@@ -117,7 +117,8 @@ public final class BlobReplicator {
                                 build.specification().rowCount()
                                         / Math.max(
                                                 1,
-                                                catalog.listAcceptingWorkers().size())))
+                                                catalog.listAcceptingWorkers().size()),
+                                build.subtreeRowLimit()))
                 .selectOrder(
                         getPlacements(catalog).indexPlacement().listFailoverOrders(node.getName()),
                         rowCount,

@@ -35,8 +35,8 @@ public final class Placement {
 
     private static final int PERMUTATION_COUNT = 2;
 
-    /** Gives a worker about as many peers as it builds shards. See journal/failover.md. */
-    private static final int INDEX_PERMUTATION_COUNT = 4;
+    /** The most copysets that a worker uses for its shards. See {@link IndexCopysetSelector}. */
+    private static final int INDEX_PERMUTATION_COUNT = 8;
 
     /** The multiple of the average number of replicas that the spread may put on the workers of a small zone. */
     static final int MAX_LOAD_FACTOR = 3;

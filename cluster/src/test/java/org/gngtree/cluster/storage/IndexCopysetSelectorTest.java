@@ -55,7 +55,8 @@ class IndexCopysetSelectorTest {
 
     /** Stores the shards in a random order. */
     private void runNight(List<String> slowWorkers) {
-        IndexCopysetSelector selector = new IndexCopysetSelector(random.nextInt(), SHARD_COUNT * SHARD_ROW_COUNT);
+        IndexCopysetSelector selector =
+                new IndexCopysetSelector(random.nextInt(), SHARD_COUNT * SHARD_ROW_COUNT, SHARD_ROW_COUNT);
         List<List<String>> bases = new ArrayList<>(replicasByShard);
         Collections.shuffle(bases, random);
         replicasByShard = bases.stream()

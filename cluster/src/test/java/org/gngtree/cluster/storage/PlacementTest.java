@@ -144,7 +144,7 @@ class PlacementTest {
         return copysets;
     }
 
-    private static List<Member> createWorkers(int workerCount, int zoneCount) {
+    static List<Member> createWorkers(int workerCount, int zoneCount) {
         return IntStream.range(0, workerCount)
                 .mapToObj(index ->
                         new NodeDescriptor("worker-" + index, NodeRole.WORKER, "zone-" + index % zoneCount, "", ""))
