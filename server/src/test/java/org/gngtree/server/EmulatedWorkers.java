@@ -238,7 +238,7 @@ final class EmulatedWorkers {
                             ? new Heartbeat(
                                     name, 1L << 50, 0, catalog.revision(), Set.of(), Set.of(), Set.of(), 0, null)
                             : null,
-                    new SpeedReport(name, false, Set.of(), Set.of(), Set.of()),
+                    new SpeedReport(name, false, Set.of(), Set.of(), Set.of(), null),
                     relayName));
         }
 

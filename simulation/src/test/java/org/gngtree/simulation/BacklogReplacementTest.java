@@ -40,6 +40,24 @@ class BacklogReplacementTest implements ClusterListener {
         });
     }
 
+    /** K1093. */
+    @Test
+    void holderKeepsItsRowFilesInAnOverload() {
+        QueryFlood flood = new QueryFlood(scenario);
+        flood.runInOverload(() -> {
+            cluster.addListener(this);
+
+            var build =
+                    scenario.scripted.client.startTask(() -> scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER));
+            while (!build.isDone()) {
+                flood.sendQueries(Duration.ofSeconds(1));
+            }
+            build.join();
+
+            assertThat(scanCount).isZero();
+        });
+    }
+
     @Override
     public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
         if (committed && command instanceof ShardLayout.SaveShardLayout) {

@@ -430,7 +430,7 @@ public final class CatalogClient {
                 requested.historyHash(),
                 linearizable,
                 heartbeat,
-                speeds.takeReport(nodeName),
+                speeds.takeReport(nodeName, requested.resolveFeatureLevel()),
                 relayName);
         long requestNanoTime = scheduler.getNanoTime();
         LeaderMethods.SyncReply reply = requestUpdate(request);

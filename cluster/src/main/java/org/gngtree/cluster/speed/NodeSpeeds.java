@@ -4,8 +4,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.rpc.StragglerMonitor;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ public final class NodeSpeeds implements StragglerMonitor {
     private final Set<String> overdueNodes = ConcurrentHashMap.newKeySet();
     private final Set<String> stragglers = ConcurrentHashMap.newKeySet();
     private final Set<String> lateSearchNodes = ConcurrentHashMap.newKeySet();
+    private volatile BooleanSupplier isRefusingQueries = () -> false;
     private volatile LocalState localState = LocalState.STARTED;
     private volatile Set<String> slowNodes = Set.of();
     private volatile Map<String, Integer> shedQuarterCounts = Map.of();
@@ -85,6 +88,11 @@ public final class NodeSpeeds implements StragglerMonitor {
         return !startingNodes.isEmpty();
     }
 
+    /** Makes the reports tell whether {@code condition} holds, which means that this node refuses single queries. */
+    public void detectRefusalsWith(BooleanSupplier condition) {
+        isRefusingQueries = condition;
+    }
+
     public void setLocalState(LocalState state) {
         localState = state;
     }
@@ -93,13 +101,14 @@ public final class NodeSpeeds implements StragglerMonitor {
         return localState == LocalState.STARTED;
     }
 
-    public SpeedReport takeReport(String sender) {
+    public SpeedReport takeReport(String sender, int featureLevel) {
         return new SpeedReport(
                 sender,
                 localState == LocalState.STARTING,
                 drainNames(overdueNodes),
                 drainNames(stragglers),
-                drainNames(lateSearchNodes));
+                drainNames(lateSearchNodes),
+                featureLevel >= FeatureLevels.LEVEL_2 && isRefusingQueries.getAsBoolean() ? true : null);
     }
 
     /** Takes the leader's conclusions. Without {@code newQuarterCounts}, only {@code slowSearchNodes} shed searches. */

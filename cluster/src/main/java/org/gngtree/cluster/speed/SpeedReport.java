@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells the leader about its own speed, and about that of its peers since its previous report.
@@ -12,13 +13,15 @@ import java.util.stream.Collectors;
  * @param overdueNodes the nodes on which a call took far longer than its siblings
  * @param stragglers the nodes that lost a race against a hedged call
  * @param lateSearchNodes the nodes on which a search was late or refused
+ * @param isRefusingQueries null instead of false, and below feature level 2
  */
 public record SpeedReport(
         String sender,
         boolean isStarting,
         Set<String> overdueNodes,
         Set<String> stragglers,
-        Set<String> lateSearchNodes) {
+        Set<String> lateSearchNodes,
+        @Nullable Boolean isRefusingQueries) {
     /** Returns this report without the peers that match {@code filter}. */
     SpeedReport removeNodes(Predicate<String> filter) {
         return new SpeedReport(
@@ -26,7 +29,8 @@ public record SpeedReport(
                 isStarting,
                 removeNames(overdueNodes, filter),
                 removeNames(stragglers, filter),
-                lateSearchNodes);
+                lateSearchNodes,
+                isRefusingQueries);
     }
 
     private static Set<String> removeNames(Set<String> names, Predicate<String> filter) {

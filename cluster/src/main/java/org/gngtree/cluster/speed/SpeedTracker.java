@@ -30,6 +30,9 @@ public final class SpeedTracker {
     /** Spaces the removals of down nodes from the detector, each of which visits all reported nodes. */
     private static final long REMOVAL_NANOS_PER_MEMBER = 100_000;
 
+    /** The longest wait in a node's queue, during which an overload may cause no refusal. */
+    private static final Duration OVERLOAD_EXPIRY = Duration.ofSeconds(10);
+
     private final Scheduler scheduler;
     private final NodeCaller caller;
     private final Runnable markListener;
@@ -38,6 +41,7 @@ public final class SpeedTracker {
     private final SearchShedding shedding;
     private boolean isProbing;
     private long removalNanoTime;
+    private @Nullable Long refusalNanoTime;
 
     /** {@code markListener} runs when a probe has marked a worker, so that the leader's builds need not wait for its next heartbeat. It may block. */
     public SpeedTracker(Scheduler scheduler, NodeCaller caller, Runnable markListener) {
@@ -60,6 +64,9 @@ public final class SpeedTracker {
         }
         startingNodes.retainAll(catalog.members().keySet());
         long nanoTime = scheduler.getNanoTime();
+        if (Boolean.TRUE.equals(report.isRefusingQueries())) {
+            refusalNanoTime = nanoTime;
+        }
         Predicate<String> isDown =
                 name -> timedOutNodes.contains(name) || !catalog.members().containsKey(name);
         Set<String> slowNodes = detector.addReport(
@@ -101,6 +108,11 @@ public final class SpeedTracker {
                 LOG.info("Searches on {} are late, so other replicas answer for {}/4 of its shards", name, count);
             }
         });
+    }
+
+    /** Returns whether a node has recently refused queries, because they exceed the capacity of the workers. */
+    public synchronized boolean isOverloaded() {
+        return refusalNanoTime != null && scheduler.getNanoTime() - refusalNanoTime < OVERLOAD_EXPIRY.toNanos();
     }
 
     /** Returns the workers that shed all their searches. */

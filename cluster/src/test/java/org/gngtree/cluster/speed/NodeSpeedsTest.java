@@ -17,7 +17,7 @@ class NodeSpeedsTest {
 
         IntStream.range(0, nodeCount).parallel().forEach(index -> {
             speeds.reportOverdueCall("worker-" + index);
-            reportedNodes.addAll(speeds.takeReport("sender").overdueNodes());
+            reportedNodes.addAll(speeds.takeReport("sender", 1).overdueNodes());
         });
 
         assertThat(reportedNodes).hasSize(nodeCount);

@@ -29,7 +29,7 @@ class SlowNodeDetectorTest {
 
     @Test
     void overdueCallsMarkANodeOfASmallClusterOnlyThroughAProbe() {
-        SpeedReport report = new SpeedReport("sender", false, Set.of("a"), Set.of(), Set.of());
+        SpeedReport report = new SpeedReport("sender", false, Set.of("a"), Set.of(), Set.of(), null);
         assertThat(detector.addReport(report, 0, 5)).isEmpty();
         assertThat(detector.selectProbeTarget(0)).contains("a");
 
@@ -43,7 +43,7 @@ class SlowNodeDetectorTest {
 
     private Set<String> addReportsAt(int seconds, String... stragglers) {
         return detector.addReport(
-                new SpeedReport("sender", false, Set.of(), Set.of(stragglers), Set.of()),
+                new SpeedReport("sender", false, Set.of(), Set.of(stragglers), Set.of(), null),
                 Duration.ofSeconds(seconds).toNanos(),
                 24);
     }

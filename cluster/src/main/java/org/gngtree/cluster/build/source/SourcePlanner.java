@@ -164,7 +164,10 @@ public final class SourcePlanner {
         Set<String> lateHolders = policy.listLateHolders(
                 holders, node.catalogClient()::isSlow, node.scheduler().getNanoTime());
         Set<Integer> lostShards = new TreeSet<>();
-        Set<String> backlogged = policy.listBackloggedHolders(holders);
+        // In an overload the slowest holders are those with the most searches, and the next version would lack their
+        // capacity. See journal/K1093-replacements-in-an-overload.md.
+        Set<String> backlogged =
+                leadership.getSpeedTracker().isOverloaded() ? Set.of() : policy.listBackloggedHolders(holders);
         if (lateHolders.isEmpty()
                 && backlogged.isEmpty()
                 && usedShards.stream().noneMatch(unreadableShards::contains)) {

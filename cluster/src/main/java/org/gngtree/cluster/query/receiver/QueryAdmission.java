@@ -138,7 +138,11 @@ final class QueryAdmission {
 
     /** Returns whether requests arrive faster than they are answered, so that some wait or have just been refused. */
     synchronized boolean isOverloaded() {
-        return !waiters.isEmpty() || countRecentRefusals() > 0;
+        return !waiters.isEmpty() || isRefusingRequests();
+    }
+
+    synchronized boolean isRefusingRequests() {
+        return countRecentRefusals() > 0;
     }
 
     private long countRecentRefusals() {

@@ -97,6 +97,7 @@ public final class QueryService {
         this.admission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_QUERY_COUNT).limitKnnLatency();
         this.batchAdmission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_BATCH_COUNT);
         this.largeBatchAdmission = batchAdmission.createSibling(MAX_LARGE_BATCH_COUNT);
+        node.catalogClient().getSpeeds().detectRefusalsWith(admission::isRefusingRequests);
         this.routes = new SearchRoutes(node, inputRows, admission::isOverloaded);
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
         this.tailPlanner = new TailPlanner(node, routes.getWorkerLatencies(), edits);
