@@ -106,3 +106,7 @@ Its searches got 42%, its build 12%, and it was never idle. The first collapse l
 The first collapse also had [concentrated substitutes](K1016-concentrated-substitutes.md). **Fixing those did not prevent the second.** The busiest substitute read 225,000 remote rows in the load before it, against 312,000.
 
 **Not tried:** giving a replaced holder its share of the shards, moving fewer rows while workers are dead, and suspending hedges in an overload. The two overloaded nights made 29,000 and 86,000 of them, and about 4,700 index loads each.
+
+## The fifth series
+
+**Question.** Which methods and files take a substitute's core, and does a night with two dead workers survive after an overloaded one once those costs and the overload's hedges are cut? It needs separate page caches and disks again.
