@@ -10,13 +10,15 @@ in flight hedge, the substitutes load the paused worker's indexes, and pause in 
 small measurements. A progress check that failed earlier is repeated first. Errors, refusals and the leader's decisions move calls as before. No constant was added, and none could be removed:
 the delays that follow the median still time the progress checks.
 
-A call also counts as overdue, for the leader's probes and shedding, only after a failed progress check. In an overload the check came later than the report, so a worker with a mere queue shed its shards.
+Meanwhile a call also counts as overdue, for the leader's probes and shedding, only after a failed progress check. The check came later than the report, so a worker with a mere queue shed its shards.
+Applying that outside an overload too was a mistake: a worker with a slow disk confirms its progress, and `SlowWorkerTest.overdueSearchesRevealASlowDiskWithoutABuild` failed. That test also fails on seed 2 without the rule, which is not explained.
 
 | `QueryOverloadTest`, simulated | Seeds | Hedges | Answers of 3,000 |
 |---|--:|---|---|
 | Before | 6 | 339 to 420 | 484 to 589 |
 | The stall of 5 s alone | 6 | 265 to 329 | 452 to 547 |
-| Both | 12 | 21 to 151 | 464 to 677 |
+| Both | 10 | 22 to 334, median 41 | 438 to 623 |
+| The second rule also outside an overload; not kept | 12 | 21 to 151 | 464 to 677 |
 
 With 16 of 30 workers paused for 1 s in turn, the first rule alone gave 0 to 17 hedges in 10 s instead of 152 to 365 (simulated, three seeds). The simulation has no heap, so it cannot show the loop itself.
 
@@ -30,4 +32,4 @@ With 16 of 30 workers paused for 1 s in turn, the first rule alone gave 0 to 17 
 
 **What remains.** A refused search still goes to substitutes. A worker that the leader marks as slow has all its running calls hedged at once, and a pause of 3 s can cause that mark.
 
-**Tests.** `OverloadHedgeTest.shortPausesOfWorkersCauseNoHedge` fails without the first rule. `QueryOverloadTest` fails on its default seed with the first rule but not the second.
+**Tests.** `OverloadHedgeTest.shortPausesOfWorkersCauseNoHedge` fails without the first rule. `QueryOverloadTest` failed on its default seed with the first rule alone, at 1.31 times the usual calls per answer.

@@ -4,7 +4,9 @@
 
 **Cause.** A query can wait 10 s for its admission, and then meet a backlog and a refusal in each of its two steps. Its code was then `unavailable`, after which a client retries sooner than after `overloaded`.
 
-**Fix.** Since [K1070](K1070-hedges-in-an-overload.md), no query of that test has timed out on 12 seeds. Admission cannot exclude a timeout, so a query that reaches the default one after it was queued, or while others are
-queued or refused, now gets `overloaded`. It also halves the node's window. A timeout that the client chose stays `deadline_exceeded`. The work for such a query is still wasted.
+**Fix.** Admission cannot exclude a timeout, since the cost of a search is not known in advance. A query that reaches the default one after it was queued, or while others are
+queued or refused, now gets `overloaded`. It also halves the node's window. A timeout that the client chose stays `deadline_exceeded`.
+
+**What remains.** The timeouts themselves are as frequent as before: three queries on 2 of 10 seeds. Their work is still wasted.
 
 **Tests.** `QueryOverloadTest` accepts only `overloaded` again. `QueryAdmissionTest.defaultTimeoutCountsAsOverloadOnlyInABacklog` fails without the new code.
