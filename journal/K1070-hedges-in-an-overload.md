@@ -2,6 +2,8 @@
 
 **Found by** the [fourth series on 30 workers](faults-on-30-workers.md#the-fourth-series): 29,000 to 86,000 hedges and about 4,700 index loads in a night at 1.7 times the capacity.
 
+**Status.** Narrowed: there are fewer hedges, but no fewer index loads or full collections.
+
 **Cause,** from that series' samples (measured). The searches of hedges took only 0 to 7% of a core, and the mean worker was a fifth idle. The indexes that they loaded were the cost: nearly every shard cache
 held about 1,270 MB instead of 600, and the sampled worker's live heap was 1.6 to 1.9 GB of 2.2. The night had 371 full collections, of about 0.4 s. Such a pause outlasts the hedging delay, so all queries
 in flight hedge, the substitutes load the paused worker's indexes, and pause in turn. The budget did not apply, because two nodes of each scatter are free. The same overload without a build ran no standby search.
@@ -29,6 +31,9 @@ With 16 of 30 workers paused for 1 s in turn, the first rule alone gave 0 to 17 
 | The target waits before it loads | It then counts as stalled, and its own shards move |
 
 **Cost.** In an overload, a paused or blocked worker delays the admitted queries by 5 s instead of about 1 s, until the leader moves its shards.
+
+**Measured on 30 workers,** in one night at 250 queries a second: 14,690 search hedges, against 19,367 and 30,281 before, and 6,506 measurement hedges against about 16,000. **The 3,749 index loads and 251 full collections
+were unchanged,** so hedges of paused workers are not the only cause of the loads, and perhaps not the main one. The leader made 19 slow marks and 30 shedding steps. Their share, and that of refused calls, was not counted.
 
 **What remains.** A refused search still goes to substitutes. A worker that the leader marks as slow has all its running calls hedged at once, and a pause of 3 s can cause that mark.
 
