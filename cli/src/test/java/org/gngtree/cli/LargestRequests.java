@@ -338,6 +338,7 @@ final class LargestRequests {
                 "DELETE /v1/datasets/{name}/schedule",
                 "DELETE /v1/imports/{id}",
                 "DELETE /v1/nodes/{name}",
+                "DELETE /v1/nodes/{name}/directories/{id}",
                 "DELETE /v1/tokens/{name}",
                 "GET /v1/datasets/{name}/schedule",
                 "GET /v1/nodes/{name}/orphans/{file}?first_row=0",
