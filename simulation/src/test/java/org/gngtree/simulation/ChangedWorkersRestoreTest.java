@@ -190,6 +190,45 @@ class ChangedWorkersRestoreTest {
         });
     }
 
+    /** Both corrections are folded, so the first decision repeats none. */
+    @ParameterizedTest(name = "purge: {0}")
+    @ValueSource(booleans = {false, true})
+    void firstFileOfAFoldedCorrectionDoesNotUndoALaterOne(boolean purgesOrphans) {
+        scenario.runWithVersion(() -> {
+            scenario.setRetention(1);
+            Runnable restoreLog = cluster.backUpLog();
+            List<String> addedWorkers = addWorkers(1);
+            SimulatedNode late = cluster.getNode(addedWorkers.getFirst());
+            scenario.updatePerson("p1", "second", null);
+            late.getMachine().cutPower();
+            String firstName = scenario.listEdits().getFirst().fileName();
+            copyFile(firstName, addedWorkers);
+            scenario.updatePerson("second", "third", null);
+            scenario.awaitBuild(scenario.submitBuild());
+            scenario.scripted.convergence.waitUntilResolved(
+                    "rewrite",
+                    () -> scenario.listEdits().stream().anyMatch(edit -> edit.firstRevision() == null)
+                            ? "pending"
+                            : null);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "deletion", () -> listHolders(firstName).equals(List.of(late)) ? null : "pending");
+            scenario.stopNodesCleanly();
+            scenario.forceRecovery(restoreLog, addedWorkers);
+            scenario.recoverDeletions(true);
+            scenario.awaitBuild(scenario.submitBuild());
+            if (purgesOrphans) {
+                scenario.scripted.convergence.runWithDeadline("purge", scenario::purgeOrphans);
+            }
+
+            startLateWorker(late.getName());
+            client.sleep(Duration.ofSeconds(20));
+            scenario.recoverDeletions(true);
+
+            assertThat(listPersonIds("second")).isEmpty();
+            assertThat(listPersonIds("third")).contains(51);
+        });
+    }
+
     @Test
     void removalEndsTheWaitForAWorkerThatTheCatalogLacks() {
         scenario.runWithVersion(() -> {

@@ -26,7 +26,7 @@ import org.pcollections.TreePMap;
  * @param exports the open exports, by the id of the import that stands for each
  * @param recordedStates by file id, the states that {@link FileStates} cannot derive: {@link FileState#REMOVED_AFTER_CORRECTION}, {@link FileState#REMOVED_BEFORE_EDIT}, and
  *     {@link FileState#CORRECTED} for a correction before an export. Empty at feature level 1
- * @param decidedOwnerIds the further owners of decided edit files, and those of the edits that have repeated their corrections. Null
+ * @param decidedOwnerIds the further owners of decided edit files, the origins of their corrections, and the owners of the repetitions. Null
  *     until a decision at feature level 2
  * @param latestColumns null until a commit at feature level 2 appends a file with a column digest
  */

@@ -88,7 +88,9 @@ public final class DeletionService {
         try {
             revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();
             recovery.commitDecision(
-                    catalog, applies ? recovery.repeatCorrections(orphaned, lostSections, key) : Optional.empty());
+                    catalog,
+                    lostSections,
+                    applies ? recovery.repeatCorrections(orphaned, lostSections, key) : Optional.empty());
         } catch (ApiException error) {
             // An edit cannot read the rows of a lost chunk.
             throw missingRows.orElse(error);

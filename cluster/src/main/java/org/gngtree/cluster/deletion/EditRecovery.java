@@ -88,10 +88,12 @@ record EditRecovery(
                 .mapToLong(EditSection::originId)
                 .filter(originId -> originId <= catalog.findEpoch().computeIdFloor())
                 .reduce(0, Math::max);
+        Set<Long> decidedIds = Objects.requireNonNullElse(listed.decidedOwnerIds(), Set.of());
         List<EditSection> lostSections = new ArrayList<>();
         for (EditSection section : OrphanedEdits.selectNewestSections(orphanedFiles)) {
             if (listedOriginIds.contains(section.originId())
-                    || (section.correction() != null && section.originId() <= lastCorrectionId)) {
+                    || (section.correction() != null
+                            && (section.originId() <= lastCorrectionId || decidedIds.contains(section.originId())))) {
                 continue;
             }
             // The origins in a rewritten file are below its owner id.
@@ -272,12 +274,15 @@ record EditRecovery(
                 .map(edit -> BlobNames.getOwnerId(edit.fileName()));
     }
 
-    /** Records the decision. Below feature level 2 it covers all owner ids up to the highest of {@link #ownerIds}. */
-    void commitDecision(Catalog catalog, Optional<Long> repetitionOwnerId) {
+    /** Records the decision, which covers the corrections among {@code lostSections} in whatever file they appear later. Below feature level 2 it covers all owner ids up to the highest of {@link #ownerIds}. */
+    void commitDecision(Catalog catalog, List<EditSection> lostSections, Optional<Long> repetitionOwnerId) {
         if (ownerIds.isEmpty()) {
             return;
         }
         SortedSet<Long> decidedIds = new TreeSet<>(ownerIds);
+        lostSections.stream()
+                .filter(section -> section.correction() != null)
+                .forEach(section -> decidedIds.add(section.originId()));
         repetitionOwnerId.ifPresent(ownerId -> decidedIds.add(ownerId));
         boolean listsOwners = catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
         node.catalogClient()
@@ -310,12 +315,14 @@ record EditRecovery(
                 .flatMap(edit -> committer.edits.fetchSections(edit.fileName()).stream())
                 .collect(Collectors.toCollection(ArrayList::new));
         long idFloor = catalog.findEpoch().computeIdFloor();
-        if (sections.removeIf(section -> section.originId() > idFloor && listed.isDecided(section.originId()))) {
-            sections.addAll(
-                    OrphanedEdits.selectNewestSections(orphaned.loadFiles(orphaned.listNames(BlobKind.EDIT).stream()
-                            .filter(name -> listed.isDecided(BlobNames.getOwnerId(name)))
-                            .toList())));
-        }
+        boolean hasRepetition =
+                sections.removeIf(section -> section.originId() > idFloor && listed.isDecided(section.originId()));
+        List<EditSection> decided =
+                OrphanedEdits.selectNewestSections(orphaned.loadFiles(orphaned.listNames(BlobKind.EDIT).stream()
+                        .filter(name -> listed.isDecided(BlobNames.getOwnerId(name)))
+                        .toList()));
+        // The folded rows of a decided correction have its values without a repetition.
+        decided.forEach(section -> sections.add(hasRepetition ? section : section.withoutPendingRows()));
         sections.removeIf(section -> section.correction() == null);
         return sections;
     }

@@ -46,7 +46,7 @@ public record EditSection(
     }
 
     /** Returns a deletion unchanged, and a correction only for its {@link #findValuelessIds}. */
-    EditSection withoutPendingRows() {
+    public EditSection withoutPendingRows() {
         return new EditSection(originId, revision, correction == null ? ids : findValuelessIds(), correction)
                 .withoutValues();
     }
