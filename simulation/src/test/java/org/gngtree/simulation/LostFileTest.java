@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.DeletionRequest;
@@ -260,11 +261,24 @@ class LostFileTest {
             SimulatedNode holder = scenario.scripted
                     .listHolders(cluster.getCommittedCatalog().requireBlob(firstName))
                     .getFirst();
+            scenario.scripted.convergence.waitUntilResolved(
+                    "commit",
+                    () -> holder.getMachine().getDisk().getFiles().containsKey("tentative-" + firstName)
+                            ? "pending"
+                            : null);
+            var files = holder.getMachine().getDisk().copyFiles();
             holder.getMachine().cutPower();
+            holder.getMachine().getDisk().replaceFiles(files);
             loseRewrittenCorrections();
             expireImports();
             Runnable restoreLog = cluster.backUpLog();
             scenario.forceRecovery(restoreLog, List.of());
+            scenario.scripted.convergence.waitUntilResolved(
+                    "report",
+                    () -> client.callWithRetries("orphans", ClusterApi::listOrphanedFiles).files().stream()
+                                    .anyMatch(file -> file.name().equals(firstName))
+                            ? null
+                            : "pending");
 
             if (applies) {
                 assertThatThrownBy(() -> scenario.recoverDeletions(true)).hasMessageContaining("--accept-missing-rows");

@@ -202,7 +202,10 @@ class MergedFilesTest {
                     "rewrite", () -> scenario.listEdits().getFirst().firstRevision() == null ? "pending" : null);
             scenario.forceRecovery(restoreLog, List.of());
 
-            client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, true, "decision"));
+            assertThatThrownBy(
+                            () -> client.callWithRetries("apply", api -> api.recoverDeletions(DATASET, true, "first")))
+                    .hasMessageContaining("p4.csv");
+            client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, false, "decision"));
 
             assertThat(scenario.buildVersion().rowCount()).isEqualTo(FILE_COUNT * FILE_ROW_COUNT);
             scenario.checkPersons("p1", "folded", "p4", "p9");

@@ -161,7 +161,7 @@ public record Catalog(
     }
 
     /** Returns the number above which new version numbers and file ids lie. */
-    long computeNumberFloor() {
+    public long computeNumberFloor() {
         return epochStart == null ? 0 : epochStart.computeNumberFloor();
     }
 

@@ -29,6 +29,7 @@ import org.pcollections.TreePMap;
  * @param decidedOwnerIds the further owners of decided edit files, the origins of their corrections, and the owners of the repetitions. Null
  *     until a decision at feature level 2
  * @param latestColumns null until a commit at feature level 2 appends a file with a column digest
+ * @param lostContentHashes identify the files of lost imports that have edited rows. Null until a decision at feature level 2 finds one
  */
 public record DatasetEdits(
         List<Edit> edits,
@@ -39,9 +40,10 @@ public record DatasetEdits(
         SortedMap<Long, ExportPin> exports,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, FileState> recordedStates,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> decidedOwnerIds,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FileColumnKeys latestColumns) {
-    static final DatasetEdits NONE =
-            new DatasetEdits(List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty(), null, null);
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FileColumnKeys latestColumns,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> lostContentHashes) {
+    static final DatasetEdits NONE = new DatasetEdits(
+            List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty(), null, null, null);
 
     public DatasetEdits {
         editedFiles = TreePMap.fromSortedMap(editedFiles);
@@ -110,7 +112,8 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns);
+                latestColumns,
+                lostContentHashes);
     }
 
     DatasetEdits withAcknowledgement(long revision) {
@@ -123,7 +126,8 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns);
+                latestColumns,
+                lostContentHashes);
     }
 
     DatasetEdits withLatestColumns(FileColumnKeys columns) {
@@ -136,7 +140,27 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                columns);
+                columns,
+                lostContentHashes);
+    }
+
+    DatasetEdits addLostContents(@Nullable SortedSet<Long> hashes) {
+        if (hashes == null || hashes.isEmpty()) {
+            return this;
+        }
+        SortedSet<Long> allHashes = new TreeSet<>(hashes);
+        allHashes.addAll(Objects.requireNonNullElse(lostContentHashes, List.of()));
+        return new DatasetEdits(
+                edits,
+                acknowledgedRevision,
+                editedFiles,
+                compactionCount,
+                recoveredOwnerId,
+                exports,
+                recordedStates,
+                decidedOwnerIds,
+                latestColumns,
+                allHashes);
     }
 
     DatasetEdits countCompaction() {
@@ -149,7 +173,8 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns);
+                latestColumns,
+                lostContentHashes);
     }
 
     /** Returns whether the operator has decided about the orphaned edit file of {@code ownerId}. */
@@ -172,7 +197,8 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedIds,
-                latestColumns);
+                latestColumns,
+                lostContentHashes);
     }
 
     /** Adds the export {@code id}, or removes it if {@code pin} is null. */
@@ -187,7 +213,8 @@ public record DatasetEdits(
                 pin == null ? pins.minus(id) : pins.plus(id, pin),
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns);
+                latestColumns,
+                lostContentHashes);
     }
 
     /** Sets the recorded state of the file {@code fileId}, or removes it if {@code state} is null. */
@@ -202,7 +229,8 @@ public record DatasetEdits(
                 exports,
                 state == null ? states.minus(fileId) : states.plus(fileId, state),
                 decidedOwnerIds,
-                latestColumns);
+                latestColumns,
+                lostContentHashes);
     }
 
     /** Like {@link #withEditedFile}, for a file that has lost rows. */
@@ -236,7 +264,8 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns);
+                latestColumns,
+                lostContentHashes);
     }
 
     DatasetEdits dropFileName(long fileId) {
@@ -254,6 +283,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns);
+                latestColumns,
+                lostContentHashes);
     }
 }

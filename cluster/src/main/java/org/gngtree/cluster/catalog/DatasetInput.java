@@ -290,6 +290,19 @@ public record DatasetInput(
                 supersededFiles);
     }
 
+    /** Returns the ascending ids of the files that no edit can examine, because their chunks are gone. */
+    public long[] listDroppedFileIds() {
+        return Stream.concat(removedFiles.stream().map(FileIdentity::id), edits.editedFiles().keySet().stream())
+                .filter(fileId -> {
+                    InputFile file = files.isEmpty() ? null : findFloor(files, InputFile::id, fileId);
+                    return file == null || fileId < file.id() || fileId >= file.id() + file.countFiles();
+                })
+                .mapToLong(Long::longValue)
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+
     /** Records that an edit, which has examined the files of {@code examined}, has missed its other removed ones. */
     DatasetInput recordMissedFiles(DatasetInput examined) {
         Set<Long> examinedIds = examined.files.stream().map(InputFile::id).collect(Collectors.toSet());

@@ -239,14 +239,18 @@ public final class EditCommands {
             String dataset,
             String datasetKey,
             long ownerId,
-            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable SortedSet<Long> ownerIds)
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable SortedSet<Long> ownerIds,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable SortedSet<Long> lostContentHashes)
             implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Dataset current = editor.getBase().requireDataset(dataset);
             if (editor.getBase().computeDatasetKey(dataset).equals(datasetKey)) {
-                editor.putDataset(current.withInput(
-                        current.input().withEdits(current.input().edits().withRecovery(ownerId, ownerIds))));
+                editor.putDataset(current.withInput(current.input()
+                        .withEdits(current.input()
+                                .edits()
+                                .withRecovery(ownerId, ownerIds)
+                                .addLostContents(lostContentHashes))));
             }
             return 0;
         }

@@ -15,6 +15,7 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.edit.EditFile;
+import org.gngtree.cluster.edit.EditScope;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.erasure.ChunkRecovery;
@@ -86,11 +87,15 @@ public final class DeletionService {
         Optional<ApiException> missingRows = chunks.recoverChunks(dataset, staleRows.lostChunks(), acceptsMissingRows);
         Optional<Long> revision;
         try {
+            UnexaminedFiles unexamined =
+                    new UnexaminedFiles(recovery, applies ? EditScope.uniteScopes(lostSections) : EditScope.NONE);
+            unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
             revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();
             recovery.commitDecision(
                     catalog,
                     lostSections,
-                    applies ? recovery.repeatCorrections(orphaned, lostSections, key) : Optional.empty());
+                    applies ? recovery.repeatCorrections(orphaned, lostSections, key) : Optional.empty(),
+                    unexamined.listLostContents());
         } catch (ApiException error) {
             // An edit cannot read the rows of a lost chunk.
             throw missingRows.orElse(error);

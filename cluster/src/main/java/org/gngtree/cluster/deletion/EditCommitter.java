@@ -1,6 +1,7 @@
 package org.gngtree.cluster.deletion;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -23,6 +24,7 @@ import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditRewriter;
+import org.gngtree.cluster.edit.EditScope;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.lease.EditAcknowledger;
@@ -95,7 +97,7 @@ public final class EditCommitter {
 
     /** Commits what {@code planner} derives from the latest catalog, once per idempotency {@code key}, and returns its revision. */
     long commitEdit(String dataset, String key, ClientRequest request, Function<Catalog, Plan> planner) {
-        return commitEdit(dataset, key, request, planner, _ -> true);
+        return commitEdit(dataset, key, request, planner, _ -> true, false);
     }
 
     /** Like {@link #commitEdit}, for a {@code planner} that selects by {@code filter}, which must not match a row of an open import either. */
@@ -103,16 +105,17 @@ public final class EditCommitter {
             String dataset, Filter filter, String key, ClientRequest request, Function<Catalog, Plan> planner) {
         OpenImportGuard guard = new OpenImportGuard(catalogClient, matcher);
         return commitEdit(
-                dataset, key, request, planner, catalog -> guard.abortMatchingImports(catalog, dataset, filter));
+                dataset, key, request, planner, catalog -> guard.abortMatchingImports(catalog, dataset, filter), true);
     }
 
-    /** {@code preparation} runs before each commit of a new plan, and returns false if its catalog is outdated. */
+    /** {@code preparation} runs before each commit of a new plan, and returns false if its catalog is outdated. See {@link #commitPlan} for {@code isFiltered}. */
     private long commitEdit(
             String dataset,
             String key,
             ClientRequest plainRequest,
             Function<Catalog, Plan> planner,
-            Predicate<Catalog> preparation) {
+            Predicate<Catalog> preparation,
+            boolean isFiltered) {
         return repeatAttempt(catalog -> {
             // An attempt at feature level 1, which may have reached release 0.5.0, has used the plain key and digest.
             var plainCommand = EditCommands.CommitEdit.createWithoutRows(catalog, dataset, key);
@@ -125,7 +128,7 @@ public final class EditCommitter {
             ClientRequest request = isPlain ? plainRequest : plainRequest.concealParameters(key);
             if (withoutRows.findRevision(catalog).isPresent()
                     || request.findRefusal(catalog).isPresent()) {
-                return commitPlan(catalog, withoutRows, Plan.NONE, request::wrapCommand);
+                return commitPlan(catalog, withoutRows, Plan.NONE, false, request::wrapCommand);
             }
             Plan plan;
             try {
@@ -134,7 +137,7 @@ public final class EditCommitter {
                 return refuseEdit(request, withoutRows, error);
             }
             return preparation.test(catalog)
-                    ? commitPlan(catalog, withoutRows, plan, request::wrapCommand)
+                    ? commitPlan(catalog, withoutRows, plan, isFiltered, request::wrapCommand)
                     : EditCommands.CommitEdit.OUTDATED;
         });
     }
@@ -189,26 +192,61 @@ public final class EditCommitter {
                         catalog, current, SnapshotChunks.selectRetained(current).listChunks()));
     }
 
-    /** Stores the edit file of {@code plan}, adds it to {@code withoutRows}, and submits what {@code wrapper} makes of that command. */
+    /**
+     * Returns whether an edit without matches needs a file, because its filter may match rows that it could not examine: those in orphaned
+     * files, or those of a dropped file that no edit has recorded yet.
+     */
+    private boolean hasUnexaminedRows(Catalog catalog, Dataset dataset) {
+        if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2) {
+            return false;
+        }
+        List<Edit> listed = dataset.input().edits().edits();
+        // An unerased edit already marks all orphaned files of the dataset as blocking.
+        if (listed.stream().allMatch(Edit::erased)
+                && catalog.orphanReports().values().stream().anyMatch(report -> report.fileCount() > 0)) {
+            return true;
+        }
+        IdSet droppedIds = IdSet.fromIds(dataset.input().listDroppedFileIds());
+        return !droppedIds.isEmpty()
+                && (listed.isEmpty()
+                        || EditCache.tryRead(() ->
+                                        edits.fetchSections(listed.getLast().fileName()))
+                                .filter(sections -> droppedIds
+                                        .subtractSet(
+                                                EditScope.uniteScopes(sections).missedFileIds())
+                                        .isEmpty())
+                                .isEmpty());
+    }
+
+    /**
+     * Stores the edit file of {@code plan}, adds it to {@code withoutRows}, and submits what {@code wrapper} makes of that command.
+     *
+     * @param isFiltered whether the plan selects by value. Without matches, it can then still leave a file: a deletion of no row
+     */
     long commitPlan(
             Catalog catalog,
             EditCommands.CommitEdit withoutRows,
             Plan plan,
+            boolean isFiltered,
             Function<EditCommands.CommitEdit, Command> wrapper) {
-        if (plan.matches.isEmpty()) {
+        Dataset dataset = catalog.datasets().get(withoutRows.dataset());
+        if (dataset == null || (plan.matches.isEmpty() && !(isFiltered && hasUnexaminedRows(catalog, dataset)))) {
             return catalogClient.submitCommand(wrapper.apply(withoutRows));
         }
         IdSet ids = plan.uniteIds();
-        return rewriter.runWithOwner(catalog.requireDataset(withoutRows.dataset()), ownerId -> {
-            List<EditSection> sections = plan.corrections.isEmpty()
-                    ? List.of(new EditSection(ownerId, 0, ids, null))
-                    : plan.corrections.stream()
-                            .map(correction -> new EditSection(ownerId, 0, correction.pendingIds(), correction))
-                            .toList();
+        boolean isDeletion = plan.corrections.isEmpty() || plan.matches.isEmpty();
+        return rewriter.runWithOwner(dataset, ownerId -> {
+            List<EditSection> sections = new ArrayList<>(
+                    isDeletion
+                            ? List.of(new EditSection(ownerId, 0, ids, null))
+                            : plan.corrections.stream()
+                                    .map(correction -> new EditSection(ownerId, 0, correction.pendingIds(), correction))
+                                    .toList());
+            sections.set(0, sections.getFirst().withScope(EditScope.fromEdit(catalog, dataset.input(), ids)));
             return catalogClient.submitCommand(wrapper.apply(withoutRows.withRows(
                     rewriter.storeFile(ownerId, withoutRows.datasetKey(), sections),
                     plan.matches.stream().map(RowMatcher.LiveMatch::rows).toList(),
-                    plan.corrections.isEmpty()
+                    isDeletion
                             ? null
                             : new Edit.Corrected(
                                     ids.getMinId(),

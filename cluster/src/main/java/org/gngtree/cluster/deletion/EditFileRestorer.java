@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
@@ -15,6 +16,7 @@ import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditFile;
+import org.gngtree.cluster.edit.EditScope;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.runtime.Tasks;
@@ -130,13 +132,18 @@ final class EditFileRestorer {
         long ownerId = BlobNames.getOwnerId(edit.fileName());
         EditSection section =
                 new EditSection(ownerId, 0, ids, values == null ? null : new EditSection.Correction(ids, values));
-        EditFile file = EditFile.encodeSections(ownerId, catalog.computeDatasetKey(dataset.name()), List.of(section));
         Blob listed = catalog.requireBlob(edit.fileName());
-        if (!sums.equals(expectedSums)
-                || !file.name().equals(listed.name())
-                || !listed.matchesContents(file.contents())) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "the request differs from the edit in " + listed.name());
-        }
+        // The edit may predate feature level 2, or the drop of all files.
+        EditScope current = EditScope.fromEdit(catalog, dataset.input(), ids);
+        EditFile file = Stream.of(current, new EditScope(IdSet.fromIds(), current.contentHashes()), EditScope.NONE)
+                .map(scope -> EditFile.encodeSections(
+                        ownerId, catalog.computeDatasetKey(dataset.name()), List.of(section.withScope(scope))))
+                .filter(candidate -> sums.equals(expectedSums)
+                        && candidate.name().equals(listed.name())
+                        && listed.matchesContents(candidate.contents()))
+                .findFirst()
+                .orElseThrow(() -> new ApiException(
+                        ErrorCode.UNAVAILABLE, "the request differs from the edit in " + listed.name()));
         replicator.restoreBytes(listed, file.contents());
         LOG.info("A repeated edit has restored the unreadable file {} of dataset {}", listed.name(), dataset.name());
     }

@@ -275,7 +275,11 @@ record EditRecovery(
     }
 
     /** Records the decision, which covers the corrections among {@code lostSections} in whatever file they appear later. Below feature level 2 it covers all owner ids up to the highest of {@link #ownerIds}. */
-    void commitDecision(Catalog catalog, List<EditSection> lostSections, Optional<Long> repetitionOwnerId) {
+    void commitDecision(
+            Catalog catalog,
+            List<EditSection> lostSections,
+            Optional<Long> repetitionOwnerId,
+            SortedSet<Long> lostContentHashes) {
         if (ownerIds.isEmpty()) {
             return;
         }
@@ -290,7 +294,8 @@ record EditRecovery(
                         dataset,
                         catalog.computeDatasetKey(dataset),
                         listsOwners ? 0 : ownerIds.last(),
-                        listsOwners ? decidedIds : null));
+                        listsOwners ? decidedIds : null,
+                        listsOwners ? lostContentHashes : null));
     }
 
     /** Returns whether a concurrent request has made the decision. */
@@ -299,7 +304,7 @@ record EditRecovery(
     }
 
     /** No key of a client has a control character. */
-    private String qualifyKey(String kind, String key) {
+    String qualifyKey(String kind, String key) {
         return "\0" + kind + "-" + key + "-"
                 + Long.toHexString(ownerIds.stream().mapToLong(Long::longValue).reduce(0, Hashes::combine));
     }

@@ -118,6 +118,7 @@ public final class ReplacingImports {
                     catalog,
                     createDeletion(catalog, source),
                     plan,
+                    true,
                     deletion -> request.wrapCommand(
                             new EditCommands.CommitReplacement(commit, baseRevision, fileNames, deletion)));
         });

@@ -47,7 +47,7 @@ public record DeletedDatasetEdits(BlobStore store) implements EditRetention {
         }
         List<EditSection> sections = stored.stream()
                 .map(EditSection::withoutPendingRows)
-                .filter(section -> !section.ids().isEmpty())
+                .filter(section -> !section.ids().isEmpty() || !section.scope().isEmpty())
                 .toList();
         if (!sections.isEmpty()) {
             EditFile file = encodeSections(name, sections);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.core.attributes.AttributeColumn;
@@ -33,10 +34,14 @@ public record EditFile(String name, byte[] contents) {
     /** Stands for the column count of a deletion. */
     private static final int DELETION_MARKER = -1;
 
+    /** Stands in the place of the column count, which then follows the scope. Needs feature level 2. */
+    private static final int SCOPE_MARKER = -2;
+
     /**
      * Encodes the file of import {@code ownerId} for the dataset with {@code datasetKey}; see {@link BlobNames#getEditName}. A section is
      * int64 origin, int64 revision, its ids, and int8 column count. A correction continues with its pending ids, and per column with the key,
-     * uint8 type, uint8 presence and the value as text. Ids follow their int32 size; all has the form of {@link DataOutputStream}.
+     * uint8 type, uint8 presence and the value as text. A scope is its marker, its file ids, and int64 hashes after their int32 count.
+     * Ids follow their int32 size; all has the form of {@link DataOutputStream}.
      */
     public static EditFile encodeSections(long ownerId, String datasetKey, List<EditSection> sections) {
         try {
@@ -76,8 +81,7 @@ public record EditFile(String name, byte[] contents) {
             reader.checkEndOfFile();
             List<EditSection> sections = new ArrayList<>();
             while (input.available() > 0) {
-                sections.add(
-                        new EditSection(input.readLong(), input.readLong(), readIds(input), readCorrection(input)));
+                sections.add(readSection(input));
             }
             return sections;
         } catch (IOException error) {
@@ -89,6 +93,14 @@ public record EditFile(String name, byte[] contents) {
         output.writeLong(section.originId());
         output.writeLong(section.revision());
         writeIds(output, section.ids());
+        if (!section.scope().isEmpty()) {
+            output.writeByte(SCOPE_MARKER);
+            writeIds(output, section.scope().missedFileIds());
+            output.writeInt(section.scope().contentHashes().size());
+            for (long hash : section.scope().contentHashes()) {
+                output.writeLong(hash);
+            }
+        }
         EditSection.Correction correction = section.correction();
         output.writeByte(
                 correction == null ? DELETION_MARKER : correction.values().size());
@@ -104,8 +116,24 @@ public record EditFile(String name, byte[] contents) {
         }
     }
 
-    private static EditSection.@Nullable Correction readCorrection(DataInputStream input) throws IOException {
+    private static EditSection readSection(DataInputStream input) throws IOException {
+        long originId = input.readLong();
+        long revision = input.readLong();
+        IdSet ids = readIds(input);
         int columnCount = input.readByte();
+        EditScope scope = EditScope.NONE;
+        if (columnCount == SCOPE_MARKER) {
+            scope = new EditScope(readIds(input), new TreeSet<>());
+            for (int count = input.readInt(); count > 0; count--) {
+                scope.contentHashes().add(input.readLong());
+            }
+            columnCount = input.readByte();
+        }
+        return new EditSection(originId, revision, ids, readCorrection(input, columnCount), scope);
+    }
+
+    private static EditSection.@Nullable Correction readCorrection(DataInputStream input, int columnCount)
+            throws IOException {
         if (columnCount == DELETION_MARKER) {
             return null;
         }

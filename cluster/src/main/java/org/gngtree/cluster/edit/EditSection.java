@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param revision 0 in that first file, which is written before the commit
  * @param ids all rows that it has deleted or corrected
  * @param correction null for a deletion
+ * @param scope empty in all but the first section of an origin
  */
 public record EditSection(
-        long originId, long revision, IdSet ids, @Nullable Correction correction) {
+        long originId, long revision, IdSet ids, @Nullable Correction correction, EditScope scope) {
+    /** Creates a section without a scope. */
+    public EditSection(long originId, long revision, IdSet ids, @Nullable Correction correction) {
+        this(originId, revision, ids, correction, EditScope.NONE);
+    }
+
     /**
      * Returns the corrections among {@code sections}, which are in the order of their commits, for the rows that may still lack them. A row
      * into which a correction is folded has all earlier ones too, even if their files have not been rewritten yet.
@@ -42,13 +48,18 @@ public record EditSection(
     }
 
     EditSection withoutValues() {
-        return new EditSection(originId, revision, ids, correction == null ? null : correction.restrictTo(List.of()));
+        return new EditSection(
+                originId, revision, ids, correction == null ? null : correction.restrictTo(List.of()), scope);
     }
 
     /** Returns a deletion unchanged, and a correction only for its {@link #findValuelessIds}. */
     public EditSection withoutPendingRows() {
-        return new EditSection(originId, revision, correction == null ? ids : findValuelessIds(), correction)
+        return new EditSection(originId, revision, correction == null ? ids : findValuelessIds(), correction, scope)
                 .withoutValues();
+    }
+
+    public EditSection withScope(EditScope newScope) {
+        return new EditSection(originId, revision, ids, correction, newScope);
     }
 
     /** Returns the section as part of a rewritten file of {@code edit}, with values only for the rows in {@code chunks}, which are in id order. */
@@ -57,7 +68,8 @@ public record EditSection(
                 originId,
                 revision == 0 ? edit.revision() : revision,
                 ids,
-                correction == null ? null : correction.restrictTo(chunks));
+                correction == null ? null : correction.restrictTo(chunks),
+                scope);
     }
 
     /**

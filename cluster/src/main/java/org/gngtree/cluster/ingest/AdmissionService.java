@@ -3,6 +3,7 @@ package org.gngtree.cluster.ingest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -14,6 +15,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.edit.EditScope;
 import org.jspecify.annotations.Nullable;
 
 /** Compares imports with the exact states of a dataset's files, which need the edit files that a command cannot read. Thread-safe. */
@@ -29,24 +31,33 @@ public final class AdmissionService {
         return edits.createFileStates(dataset.input()).listRepeatableIdentities();
     }
 
-    /** Throws if the new import {@code source} has a file whose earlier import an edit has aborted, since it would restore the edited rows. */
+    /** Throws if the import {@code source} has a file whose earlier import an edit has aborted, or a restore has lost with its edits, since it would restore the edited rows. */
     static void checkEditedFiles(Catalog catalog, Import source) {
         Dataset target = catalog.datasets().get(source.dataset());
         Set<String> editedContents = catalog.imports().values().stream()
                 .filter(earlier -> earlier.dataset().equals(source.dataset()))
                 .flatMap(earlier -> earlier.listEditedContents().stream())
                 .collect(Collectors.toCollection(HashSet::new));
-        if (target == null || editedContents.isEmpty() || source.files().allowsDuplicates()) {
+        Set<Long> lostHashes = Objects.requireNonNullElse(
+                target == null ? null : target.input().edits().lostContentHashes(), Set.of());
+        if (target == null
+                || (editedContents.isEmpty() && lostHashes.isEmpty())
+                || source.files().allowsDuplicates()) {
             return;
         }
-        editedContents.removeAll(target.input().listHeldContents());
+        Set<String> heldContents = target.input().listHeldContents();
         source.files().fingerprints().forEach((name, fingerprint) -> {
-            if (editedContents.contains(FileIdentity.getContentPrefix(fingerprint))) {
+            String contents = FileIdentity.getContentPrefix(fingerprint);
+            boolean wasAborted = editedContents.contains(contents);
+            if (!heldContents.contains(contents)
+                    && (wasAborted || lostHashes.contains(EditScope.hashContents(fingerprint)))) {
                 throw new ApiException(
                         ErrorCode.CONFLICT,
-                        name
-                                + ": a deletion or correction has matched rows of this file while it was being imported, and has"
-                                + " aborted that import. Edit those rows in the file. To append them nevertheless, "
+                        name + ": a deletion or correction has matched rows of this file"
+                                + (wasAborted
+                                        ? " while it was being imported, and has aborted that import"
+                                        : ", and a restore has lost its import")
+                                + ". Edit those rows in the file. To append them nevertheless, "
                                 + FileIdentity.FORCED_IMPORT_ADVICE);
             }
         });
@@ -59,6 +70,10 @@ public final class AdmissionService {
                 && source.options().restoration() == null
                 && source.chunks().size() == chunkCount) {
             source.computeDatasetSchema(catalog);
+            if (source.state() == Import.State.OPEN && target.input().edits().lostContentHashes() != null) {
+                // The import can have begun before the decision.
+                checkEditedFiles(catalog, source);
+            }
             source.checkAdmission(edits.createFileStates(target.input()));
         }
     }

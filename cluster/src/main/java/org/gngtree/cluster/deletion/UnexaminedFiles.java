@@ -1,0 +1,138 @@
+package org.gngtree.cluster.deletion;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.InputFile;
+import org.gngtree.cluster.catalog.MergedFile;
+import org.gngtree.cluster.edit.EditScope;
+import org.gngtree.cluster.edit.IdSet;
+
+/**
+ * The files whose rows the lost edits with {@code scope} may concern, although they lack their ids: those that they have missed, and the
+ * sources of lost imports. See journal/K1041-rows-that-a-lost-edit-lacks.md.
+ */
+record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
+    /** Half of what one deletion takes. */
+    private static final long MAX_BATCH_ID_COUNT = 8_000_000;
+
+    /** Returns the hashes of the edited files that the dataset does not know. */
+    SortedSet<Long> listLostContents() {
+        SortedSet<Long> hashes = new TreeSet<>(scope.contentHashes());
+        if (!hashes.isEmpty()) {
+            recovery.node().getCatalog().requireDataset(recovery.dataset()).input().listIdentities().stream()
+                    .flatMap(file -> Stream.ofNullable(file.fingerprint()))
+                    .map(EditScope::hashContents)
+                    .forEach(hashes::remove);
+        }
+        return hashes;
+    }
+
+    /**
+     * Deletes the live rows of the listed ones, apart from {@code deletedIds}. Throws instead for a file that is not removed, unless
+     * {@code acceptsLoss}.
+     */
+    void deleteRows(IdSet deletedIds, boolean acceptsLoss, String key) {
+        for (Batch batch : listBatches(recovery.node().catalogClient().readLatest())) {
+            IdSet ids = IdSet.uniteSets(batch.ranges.stream().map(Range::toIds).toList())
+                    .subtractSet(deletedIds);
+            Function<Catalog, EditCommitter.Plan> planner = catalog -> EditCommitter.Plan.createDeletion(
+                    recovery.committer().findMatches(catalog, recovery.dataset(), ids));
+            IdSet liveIds = planner.apply(recovery.node().getCatalog()).uniteIds();
+            if (liveIds.isEmpty()) {
+                continue;
+            }
+            if (!batch.isRemoved && !acceptsLoss) {
+                throw createRefusal(batch.ranges.stream()
+                        .filter(range -> liveIds.intersectsRange(range.firstId, range.lastId))
+                        .findFirst()
+                        .orElseThrow()
+                        .file);
+            }
+            recovery.committer()
+                    .commitEdit(
+                            recovery.dataset(),
+                            recovery.qualifyKey("unexamined-" + liveIds.getMinId(), key),
+                            recovery.request(),
+                            planner);
+        }
+    }
+
+    private ApiException createRefusal(FileIdentity file) {
+        return new ApiException(
+                ErrorCode.CONFLICT,
+                "a lost edit may concern the rows of file %d (%s) of dataset '%s', but does not name them, because that file was %s."
+                                .formatted(
+                                        file.id(),
+                                        file.name(),
+                                        recovery.dataset(),
+                                        scope.missedFileIds().containsId(file.id())
+                                                ? "removed before it"
+                                                : "imported again since the restore")
+                        + " To delete all rows of such files, repeat the request with --accept-missing-rows (accept_missing_rows=true)."
+                        + " To keep them, use --discard, and repeat all deletions and corrections since the backup");
+    }
+
+    /** Returns the id ranges of the listed files, those of the removed ones last. */
+    private List<Batch> listBatches(Catalog catalog) {
+        Dataset dataset = catalog.requireDataset(recovery.dataset());
+        List<Batch> batches = new ArrayList<>();
+        long idCount = 0;
+        List<InputFile> files = dataset.input().files().stream()
+                .filter(file -> scope.missedFileIds().intersectsRange(file.id(), file.id() + file.countFiles() - 1)
+                        || (!scope.contentHashes().isEmpty() && file.id() > catalog.computeNumberFloor()))
+                .sorted(Comparator.comparing(file -> file.endBuildId() != null))
+                .toList();
+        for (InputFile file : files) {
+            boolean isRemoved = file.endBuildId() != null;
+            for (Range range : listRanges(catalog, dataset, file)) {
+                idCount += range.lastId + 1 - range.firstId;
+                if (batches.isEmpty() || batches.getLast().isRemoved != isRemoved || idCount > MAX_BATCH_ID_COUNT) {
+                    batches.add(new Batch(isRemoved, new ArrayList<>()));
+                    idCount = range.lastId + 1 - range.firstId;
+                }
+                batches.getLast().ranges.add(range);
+            }
+        }
+        return batches;
+    }
+
+    private List<Range> listRanges(Catalog catalog, Dataset dataset, InputFile file) {
+        List<Range> ranges = new ArrayList<>();
+        for (MergedFile member : dataset.input().listMergedFiles(file)) {
+            FileIdentity identity = member.identity();
+            if (scope.missedFileIds().containsId(identity.id())
+                    || (identity.id() > catalog.computeNumberFloor()
+                            && identity.fingerprint() != null
+                            && scope.contentHashes().contains(EditScope.hashContents(identity.fingerprint())))) {
+                for (Chunk chunk : file.chunks()) {
+                    ranges.add(new Range(
+                            identity,
+                            Math.max(chunk.firstId(), member.firstRowId()),
+                            Math.min(chunk.getLastId(), member.findEndRowId() - 1)));
+                }
+            }
+        }
+        ranges.removeIf(range -> range.firstId > range.lastId);
+        return ranges;
+    }
+
+    private record Range(FileIdentity file, long firstId, long lastId) {
+        IdSet toIds() {
+            return IdSet.fromIds(LongStream.rangeClosed(firstId, lastId).toArray());
+        }
+    }
+
+    private record Batch(boolean isRemoved, List<Range> ranges) {}
+}

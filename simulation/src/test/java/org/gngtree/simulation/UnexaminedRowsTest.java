@@ -1,0 +1,147 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.util.List;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.OrphanedFile;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A restore separates an edit from a file with rows of its person, so that the ids of the edit do not cover them. */
+class UnexaminedRowsTest {
+    private static final int FILE_ROW_COUNT = 20;
+
+    private final UpgradableCluster upgradable = new UpgradableCluster();
+    private final DeletionScenario scenario =
+            new DeletionScenario(upgradable.scripted).setChunkRowCount(FILE_ROW_COUNT);
+    private final Client client = scenario.client;
+
+    /** A worker that has been down since the backup keeps the file. */
+    @ParameterizedTest(name = "removed before the backup: {0}, the deletion has matches: {1}")
+    @CsvSource({"false, false", "false, true", "true, true"})
+    void fileThatALostDeletionHasMissedIsNotServed(boolean isRemovedBefore, boolean hasMatches) {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("first.csv", 1, row -> "p" + row % 2);
+            scenario.importFile("second.csv", 1, row -> hasMatches ? "p" + row % 2 : "p0");
+            scenario.setRetention(1);
+            scenario.awaitBuild(scenario.submitBuild());
+            List<SimulatedNode> holders = scenario.scripted.listHolders(scenario.cluster
+                    .getCommittedCatalog()
+                    .requireBlob(scenario.listChunks().getFirst().blobName()));
+            String columnName = scenario.listChunks().getFirst().labelBlobName();
+            if (isRemovedBefore) {
+                scenario.removeFile(1);
+            }
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            holders.stream()
+                    .filter(node -> scenario.cluster.hasIntactFile(node.getName(), columnName))
+                    .findFirst()
+                    .orElseThrow()
+                    .getMachine()
+                    .cutPower();
+            if (!isRemovedBefore) {
+                scenario.removeFile(1);
+            }
+            scenario.awaitBuild(scenario.submitBuild());
+            deletePerson("p1");
+            scenario.forceRecovery(restoreLog, List.of());
+
+            if (!isRemovedBefore) {
+                assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                        .hasMessageContainingAll("first.csv", "--accept-missing-rows", "--discard");
+            }
+            applyEdits(!isRemovedBefore);
+
+            assertThat(countRows("p1")).isZero();
+            scenario.sendFile("first.csv", 0, 1);
+            assertThat(countRows("p1")).isZero();
+        });
+    }
+
+    @ParameterizedTest(name = "imported before the decision: {0}")
+    @ValueSource(booleans = {false, true})
+    void sourceOfALostImportDoesNotUndoItsDeletion(boolean importsFirst) {
+        scenario.scripted.runUnchecked(() -> {
+            loseImport(true);
+            if (importsFirst) {
+                scenario.sendFile("second.csv", FILE_ROW_COUNT, 1);
+                assertThatThrownBy(() -> scenario.recoverDeletions(true)).hasMessageContaining("second.csv");
+            }
+            applyEdits(importsFirst);
+
+            if (!importsFirst) {
+                assertThatThrownBy(() -> scenario.sendFile("second.csv", FILE_ROW_COUNT, 1))
+                        .hasMessageContainingAll("second.csv", "--allow-duplicates");
+            }
+            assertThat(countRows("p1")).isZero();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K1042: at feature level 1, an edit file does not record the files that it concerns")
+    void sourceOfALostImportDoesNotUndoItsDeletionAtFeatureLevel1() {
+        upgradable.installLevel1();
+        sourceOfALostImportDoesNotUndoItsDeletion(false);
+    }
+
+    /** The export of orphaned files is refused while they block an erasure. */
+    @Test
+    void deletionWithoutMatchesConcernsTheOrphanedFiles() {
+        scenario.scripted.runUnchecked(() -> {
+            loseImport(false);
+            deletePerson("p1");
+
+            List<OrphanedFile> files = client.callWithRetries("orphans", ClusterApi::listOrphanedFiles)
+                    .files();
+            assertThat(client.callWithRetries("erasure", api -> api.getErasureStatus(DATASET))
+                            .blockingOrphans())
+                    .contains(files.stream()
+                            .filter(file -> file.kind().equals("chunk"))
+                            .findFirst()
+                            .orElseThrow()
+                            .ownerId());
+        });
+    }
+
+    private void loseImport(boolean deletesPerson) {
+        scenario.importFile("first.csv", 1, _ -> "p0");
+        scenario.awaitBuild(scenario.submitBuild());
+        Runnable restoreLog = scenario.cluster.backUpLog();
+        scenario.importFile("second.csv", 1, row -> "p" + row % 2);
+        if (deletesPerson) {
+            deletePerson("p1");
+        }
+        scenario.forceRecovery(restoreLog, List.of());
+    }
+
+    private void deletePerson(String person) {
+        var request = new DeletionRequest(DeletionScenario.selectPersons(person), null);
+        String key = scenario.createKey();
+        client.callWithRetries("deletion", api -> api.submitDeletion(DATASET, request, key));
+    }
+
+    private void applyEdits(boolean acceptsLoss) {
+        scenario.scripted.convergence.runWithDeadline(
+                "decision",
+                () -> client.callWithRetries(
+                        "decision", api -> api.recoverDeletions(DATASET, true, acceptsLoss, "second")));
+    }
+
+    private int countRows(String person) {
+        var build = scenario.awaitBuild(scenario.submitBuild());
+        QueryRequest request = DeletionScenario.createPersonQuery(person).withVersion(build.version());
+        return client.callWithRetries("query", api -> api.runQuery(DATASET, request))
+                .ids()
+                .length;
+    }
+}
