@@ -63,4 +63,18 @@ Also `RaftPortTest`, `NodeRemovalTest` and, with real processes, `RemovedNodeIT`
 | A removal by release 0.4.0 or earlier | The catalog has no record of that node |
 | Expiry | A wrong clock would stop every node at once |
 
-A rotation of the certificates ends all of them without an outage. `ClientCertificateTest.keyOfAReplacedNodeIsRefused` is expected to fail.
+## An attempt for clients
+
+A removal changes only the catalog. A client that connects to the holder of the key sees the same `ca.pem`, address and handshake as before the removal, when it had to accept them.
+So no check of these can refuse the key. The client needs a new input, and these are the sources:
+
+| Source | Result |
+|---|---|
+| A standard revocation list in `ca.pem` | Tried with OpenSSL. Nodes and commands of 0.5.0 refuse the file ("not a PEM certificate"), which breaks the rolling upgrade. curl and urllib3 read it, and still accept the revoked key |
+| A text line in `ca.pem` | Tried: 0.5.0, curl and urllib3 ignore it. Our two clients could check it, which would pass the test below; that was not built. `node remove` cannot write it, since it runs without the configuration directory. The operator would have to copy the file to every client, as for a rotation, which also protects curl and browsers |
+| Another node | A client with one endpoint has none. With several, it would have to fail while the others are down, or the holder only needs to block them |
+| A short-lived proof from the authority | Needs `ca.key` on the coordinators and right clocks, and ends all queries some time after the loss of the leader |
+
+A client connects only to the endpoints that it was given, and checks the host name. The key therefore works only against a client that still lists that host, or a loopback address.
+
+A rotation of the certificates ends all these cases without an outage. `ClientCertificateTest.keyOfAReplacedNodeIsRefused` is expected to fail.

@@ -28,13 +28,22 @@ Found by independent model testers; those outside the dashboard were seen once, 
 | `http://` on a TLS port gave a parser error | The node sent a TLS alert. It sends a constant 400 that names `https://`, so every client shows it and none retries | `AccessControlTest.explainsARequestWithoutTlsAndDoesNotServeIt` |
 | An array stored null attributes silently | The command prints their names. Python logs them, since a warning could be raised after the commit | `AttributeImportIT.namesTheAttributesThatAMatrixLacks`, `test_logs_the_attributes_that_an_array_lacks` |
 | Python reported "row 400 of chunk 1" | It adds the chunk's first row | `test_refusal_counts_rows_from_the_start_of_the_import` |
+| So did the Java client | `DatasetImport` adds it too | `DatasetImportTest.refusalCountsRowsFromTheStartOfTheImport` |
 | A slow worker was in `unreachable_nodes`, whose advice is to destroy its disks | Any late reply counted. A node with heartbeats is now in `blocking_nodes` | `ErasureTest.slowWorkerIsNotReportedAsUnreachable` |
 | The archive had nine broken links | It lacked `benchmarks/README.md` | `ReleaseArchiveIT.documentsLinkOnlyToFilesOfTheArchive` |
 
 The manual now has the 8 MiB limit of `--replace-by`. It says "a minute later" of the deletion that follows the rewrite; the 140 s that a tester saw for a whole erasure were not reproduced.
 
-## Not changed
+## Still open
 
-- A killed restore stays open until the idle timeout of 2 minutes, and its repetition starts over. Resuming is not promised, and would keep it open for 6 hours.
-- At dimension 2,048, builds of 98 MB sent 438 to 818 MB for training. This was not examined.
-- The Java client still names a label above 1,024 bytes by its chunk.
+**A killed restore** stays open until the idle timeout of 2 minutes, and its repetition starts over. The result is right. To resume, the session must list its stored parts, which changes the API, and an abandoned restore would stay open for 6 hours and block erasures.
+That was not built. `ExportTest.repeatedRestoreKeepsTheStoredParts` is expected to fail.
+
+**Training traffic.** At dimension 2,048, builds of 98 MB sent 438 to 818 MB for training. Two builds on four workers with 1 GiB each sent about 700 MB (measured), of which the root took almost half.
+The profile shows that the root was trained on pieces, which pulls its sample again for each round because it exceeds a task's memory. More waves than the row count suggests followed, each with a new sample.
+
+| Dimension, 12,000 skewed rows | 64 | 256 | 512 | 2,048 |
+|---|---|---|---|---|
+| Sample bytes per byte of input (simulated) | 0.6 | 1.8 | 2.8 | 6.6 |
+
+It costs time only, and no fix was tried. `TrainingTrafficTest.trainingSendsAtMostTwiceTheInput` is expected to fail.
