@@ -289,3 +289,10 @@ def test_column_is_not_stored_as_one_row(new_dataset, rows, vector_columns):
         new_dataset.import_rows(rows, vector_columns=vector_columns)
 
     assert new_dataset.import_rows([{"x": 0.5, "y": 1.5}]).row_count == 1
+
+
+def test_nanosecond_timestamps_are_no_integer_labels(new_dataset):
+    frame = pd.DataFrame({"x": [0.5], "taken": np.array(["2026-01-01T12:00"], "datetime64[ns]")})
+
+    with pytest.raises(TypeError, match=r"labels\[0\] must be a string"):
+        new_dataset.import_rows(frame, label_column="taken")

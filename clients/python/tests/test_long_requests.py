@@ -1,4 +1,4 @@
-"""Exports and restores on the workers, against a stub node that withholds its reply."""
+"""Requests whose duration grows with the dataset, against a stub node that withholds its reply."""
 
 import threading
 from contextlib import contextmanager
@@ -11,20 +11,21 @@ import gngtree
 REQUEST_TIMEOUT = 0.1
 # Each probe follows a delay of 0.5 s, so this many probes exceed the request timeout.
 PROBE_COUNT = 3
+REPLY = b'{"revision": 1, "row_count": 2, "state": "complete", "deleted_row_count": 2, "updated_row_count": 2}'
 
 
 @contextmanager
 def run_node(activity):
-    """Yields a dataset at a node that reports `activity` for an export, and answers it after PROBE_COUNT probes."""
+    """Yields a dataset at a node that reports `activity` for a write, and answers it after PROBE_COUNT probes."""
     probes = threading.Semaphore(0)
     request_ids = []
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
-            self.rfile.read(int(self.headers["Content-Length"]))
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
             request_ids.append(self.headers["Gngtree-Request-Id"])
             if all(probes.acquire(timeout=60) for _ in range(PROBE_COUNT)):
-                self.send_reply(b'{"revision": 1, "row_count": 2}', {})
+                self.send_reply(REPLY, {})
 
         def do_GET(self):
             is_known = self.headers["Gngtree-Probed-Request-Id"] in request_ids
@@ -51,6 +52,20 @@ def run_node(activity):
 def test_attempt_outlasts_the_request_timeout_while_the_node_serves_it():
     with run_node("true") as dataset:
         assert dataset.export_rows("s3://bucket/prefix", on_workers=True).row_count == 2
+
+
+@pytest.mark.parametrize(
+    "submit_edit",
+    [
+        lambda dataset: dataset.delete_rows({"label": {"eq": "a"}}),
+        lambda dataset: dataset.update_rows({"label": {"eq": "a"}}, {"label": "b"}),
+        lambda dataset: dataset.recover_deletions(apply=True),
+    ],
+    ids=["delete_rows", "update_rows", "recover_deletions"],
+)
+def test_edit_outlasts_the_request_timeout_while_the_node_serves_it(submit_edit):
+    with run_node("true") as dataset:
+        assert submit_edit(dataset).revision == 1
 
 
 def test_attempt_ends_once_the_node_no_longer_serves_it():

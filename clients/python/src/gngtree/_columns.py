@@ -88,7 +88,10 @@ def bind_rows(rows: ArrayLike, options: ColumnOptions, find_status: Callable[[],
     vectors, lengths = _read_vectors("rows", table, names, vector_columns, other_indexes)
     if not label_indexes:
         return BoundRows(vectors, vector_columns, attributes=attributes, column_lengths=lengths)
-    labels = [str(label) if type(label) is int else label for label in table.read_column(label_indexes[0]).tolist()]
+    column = table.read_column(label_indexes[0])
+    # `tolist` would turn times with nanoseconds into integers.
+    values = list(column) if column.dtype.kind in "mM" else column.tolist()
+    labels = [str(label) if type(label) is int else label for label in values]
     return BoundRows(vectors, vector_columns, label_column, labels, attributes, lengths)
 
 

@@ -1,7 +1,7 @@
 """Deletions and corrections of rows, and their erasure."""
 
 import time
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 
 from ._failover import FailoverCaller
 from ._records import JsonObject
@@ -51,14 +51,14 @@ def fetch_erasure_status(caller: FailoverCaller, dataset_path: str) -> ErasureSt
 
 def recover_deletions(caller: FailoverCaller, dataset_path: str, apply: bool) -> Deletion:
     path = f"{dataset_path}/recover-deletions?apply={'true' if apply else 'false'}"
-    reply = caller.execute_request(create_write("POST", path))
+    reply = _submit_edit(caller, path)
     return Deletion(reply["revision"], reply["deleted_row_count"])
 
 
 def delete_rows(caller: FailoverCaller, dataset_path: str, row_filter: JsonObject | None, dry_run: bool) -> Deletion:
     """Submits a deletion, and polls until it is no longer pending."""
     body = encode_json({"filter": row_filter, "dry_run": bool(dry_run)})
-    reply = caller.execute_request(create_write("POST", f"{dataset_path}/deletions", body))
+    reply = _submit_edit(caller, f"{dataset_path}/deletions", body)
     if reply["state"] == "pending":
         await_deletion(caller, dataset_path, reply["revision"])
     return Deletion(reply["revision"], reply["deleted_row_count"])
@@ -69,7 +69,7 @@ def update_rows(
 ) -> Update:
     """Submits an update, and polls until it is no longer pending."""
     body = encode_json({"filter": row_filter, "set": values, "dry_run": bool(dry_run)})
-    reply = caller.execute_request(create_write("POST", f"{dataset_path}/updates", body))
+    reply = _submit_edit(caller, f"{dataset_path}/updates", body)
     if reply["state"] == "pending":
         await_deletion(caller, dataset_path, reply["revision"])
     return Update(reply["revision"], reply["updated_row_count"])
@@ -79,3 +79,7 @@ def await_deletion(caller: FailoverCaller, dataset_path: str, revision: int) -> 
     """Polls until no deletion or update up to `revision` is pending."""
     while caller.execute_request(Request("GET", f"{dataset_path}/deletions/{revision:d}"))["state"] == "pending":
         time.sleep(_POLL_SECONDS)
+
+
+def _submit_edit(caller: FailoverCaller, path: str, body: bytes | None = None) -> JsonObject:
+    return caller.execute_request(replace(create_write("POST", path, body), is_long_running=True))

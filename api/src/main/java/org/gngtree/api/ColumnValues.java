@@ -26,8 +26,14 @@ public record ColumnValues(@JsonValue JsonNode json) {
     /** Converts strings, integers, {@link LocalDate}s and nulls, and other values as an import into a string column does. */
     public static ColumnValues fromMap(Map<String, ?> values) {
         ObjectNode json = ApiJson.MAPPER.createObjectNode();
-        values.forEach(
-                (name, value) -> json.set(name, ApiJson.MAPPER.valueToTree(AttributeScalars.encodeValue(value))));
+        values.forEach((name, value) -> {
+            try {
+                json.set(name, ApiJson.MAPPER.valueToTree(AttributeScalars.encodeValue(value)));
+            } catch (IllegalArgumentException problem) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST, "the value of '" + name + "' " + problem.getMessage(), problem);
+            }
+        });
         return new ColumnValues(json);
     }
 }

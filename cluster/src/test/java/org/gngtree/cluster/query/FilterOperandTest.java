@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.AttributeDefinition;
 import org.gngtree.api.AttributeScalars;
+import org.gngtree.api.ColumnValues;
 import org.gngtree.api.Filter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,9 @@ class FilterOperandTest {
         assertThatThrownBy(() -> Filter.createEqual("column", value))
                 .isInstanceOf(ApiException.class)
                 .hasMessageContaining("a value of the filter is");
+        assertThatThrownBy(() -> ColumnValues.fromMap(Map.of("column", value)))
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining("the value of 'column' is");
     }
 
     @Test
