@@ -84,3 +84,8 @@ One step was missing. Release 0.4.0 did not record the label column, so a first 
 ## The guard's listing
 
 A listing that `config/record-feature-level` wrote equalled that of a second run on the same machine.
+
+## From 0.5.0 to 0.6.0
+
+One run of `benchmarks/measure-upgrade` with the two real programs, the second at `07a5dad3`: 300,000 rows, 700 MiB heaps, and all processes on three cores of a busy machine. Measured:
+48,572 queries and no failure, 4,428 answers compared with a scan and none different, and 30 builds, all committed. A zone's restart took 57 to 73 s. The p50 was 31 ms, the p99 2.6 s and the maximum 11.5 s.
