@@ -1,6 +1,6 @@
 # K1050: `verify` ended a worker whose shards an earlier release had sized
 
-**Found by** an independent model tester (repro), once, on an overloaded machine. It stayed a lead in [K1001](K1001-few-dimensions-exhaust-the-heap.md).
+**Found by** an independent model tester (repro), once, on an overloaded machine. Another (changed code) confirmed it with a script, which passes now. It was a lead in [K1001](K1001-few-dimensions-exhaust-the-heap.md).
 
 **Symptom.** Release 0.5.0 built 100M rows of dimension 1 on one worker with 1 GiB and two cores. After the upgrade, `verify` ended that worker with `OutOfMemoryError` within 6 s, in two of two runs.
 

@@ -20,4 +20,6 @@ The needs are calculated. A worker encodes a snapshot only for a peer, and the e
 
 **Cost.** A file with an ASCII name of 60 characters counts 120 bytes more on a coordinator, or about 7%. A measurement now reads each name.
 
+**Measured** once with the tester's script: 40 imports were opened, the next got 409, and no node ended.
+
 **Test.** `RequestReservationTest.importsAreRefusedBeforeTheirSnapshotsExceedTheHeap`, which fails without the fix.

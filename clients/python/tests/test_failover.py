@@ -123,3 +123,19 @@ def test_only_a_refused_batch_is_retried_for_five_timeouts(monkeypatch, route, c
     with pytest.raises(gngtree.UnavailableError, match="refused"):
         caller.execute_request(Request("POST", f"/datasets/gallery/{route}"))
     assert clock.monotonic() == pytest.approx(expected_seconds)
+
+
+@pytest.mark.xfail(strict=True, reason="K1053: a list that is admitted in a backlog and times out twice is not retried")
+def test_candidate_list_outlasts_a_backlog_of_four_minutes(monkeypatch):
+    clock = Mock(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(_failover, "time", clock)
+
+    def send_request(*_arguments, **_options):
+        if clock.monotonic() + 100 > 240:
+            return {}
+        clock.monotonic.return_value += 100
+        raise gngtree.UnavailableError("unavailable", "the query timed out after 100.0 s")
+
+    caller = _failover.FailoverCaller(["http://127.0.0.1:1"], Mock(send_request=send_request), 2, 60)
+
+    caller.execute_request(Request("POST", "/datasets/gallery/candidates"))
