@@ -108,7 +108,7 @@ public final class NodeSpeeds implements StragglerMonitor {
                 drainNames(overdueNodes),
                 drainNames(stragglers),
                 drainNames(lateSearchNodes),
-                featureLevel >= FeatureLevels.LEVEL_2 && isRefusingQueries.getAsBoolean() ? true : null);
+                (featureLevel >= FeatureLevels.LEVEL_2 && isRefusingQueries.getAsBoolean()) ? true : null);
     }
 
     /** Takes the leader's conclusions. Without {@code newQuarterCounts}, only {@code slowSearchNodes} shed searches. */
