@@ -23,6 +23,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports into five workers with 6 MB of usable space each, which hold 10 MB with three replicas. A row takes 1 kB. */
 class ImportSpaceTest {
@@ -250,6 +251,21 @@ class ImportSpaceTest {
     }
 
     @Test
+    @ExpectedToFail("K606: the final answer takes 90 s, and the clients retry for 60 s by default")
+    void smallImportIsAbortedWithinTheDefaultRetryTimeout() {
+        runScenario(() -> {
+            long importId = beginImport("small", CHUNK_ROW_COUNT, true).id();
+            setUsableBytes(_ -> true, 0);
+            CompletableFuture<Void> timeout =
+                    scripted.cluster.getClientProcess().startTimer(Duration.ofMinutes(1));
+
+            assertRefused(() -> uploadChunks(importId, 1), ErrorCode.CONFLICT, "ran out of disk space");
+
+            assertThat(timeout).isNotDone();
+        });
+    }
+
+    @Test
     void smallGenerationIsAbortedBeforeItsClientStopsRetrying() {
         runScenario(() -> {
             setUsableBytes(_ -> true, 0);
@@ -275,12 +291,12 @@ class ImportSpaceTest {
     }
 
     @Test
-    void smallImportSurvivesDisksThatAreFullForFortySeconds() {
+    void smallImportSurvivesDisksThatAreFullForAMinute() {
         runScenario(() -> {
             long importId = beginImport("small", CHUNK_ROW_COUNT, true).id();
             setUsableBytes(_ -> true, 0);
             CompletableFuture<Void> upload = client.startTask(() -> uploadChunks(importId, 1));
-            client.sleep(Duration.ofSeconds(40));
+            client.sleep(Duration.ofMinutes(1));
             setUsableBytes(_ -> true, 6_000_000);
 
             upload.join();
@@ -362,10 +378,9 @@ class ImportSpaceTest {
         return client.callWithRetries("list", ClusterApi::listImports);
     }
 
-    /** The clients retry a request for two minutes. */
-    /** The command and both clients retry for one minute by default. */
+    /** A client with twice the default retry timeout gets the answer. */
     private void assertRefusedInTime(Runnable request, ErrorCode expectedCode, String expectedMessagePart) {
-        CompletableFuture<Void> timeout = scripted.cluster.getClientProcess().startTimer(Duration.ofMinutes(1));
+        CompletableFuture<Void> timeout = scripted.cluster.getClientProcess().startTimer(Duration.ofMinutes(2));
         assertRefused(request, expectedCode, expectedMessagePart);
         assertThat(timeout).isNotDone();
     }

@@ -57,10 +57,9 @@ public final class ImportSupervisor {
     private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(30);
 
     /**
-     * A shortage of space that has lasted this long is no outage any more, and gets a final answer although that frees no space. Clients
-     * retry for one minute.
+     * A shortage of space that has lasted this long is no outage any more, and gets a final answer although that frees no space.
      */
-    private static final Duration SHORTAGE_TIMEOUT = Duration.ofSeconds(45);
+    private static final Duration SHORTAGE_TIMEOUT = Duration.ofSeconds(90);
 
     /** How long the workers take to delete the chunks of an aborted import and report the space. */
     private static final Duration DELETION_REPORT_DELAY = Duration.ofSeconds(5);
