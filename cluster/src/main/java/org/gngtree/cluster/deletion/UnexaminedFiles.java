@@ -3,6 +3,7 @@ package org.gngtree.cluster.deletion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -29,7 +30,7 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
 
     /** Returns the hashes of the edited files that the dataset does not know. */
     SortedSet<Long> listLostContents() {
-        SortedSet<Long> hashes = new TreeSet<>(scope.contentHashes());
+        NavigableSet<Long> hashes = new TreeSet<>(scope.contentHashes());
         if (!hashes.isEmpty()) {
             recovery.node().getCatalog().requireDataset(recovery.dataset()).input().listIdentities().stream()
                     .flatMap(file -> Stream.ofNullable(file.fingerprint()))
