@@ -169,6 +169,7 @@ final class RequestHandler extends Handler.Abstract {
         try {
             var body = new ResponseStream(response, pace);
             if (result instanceof byte[] document) {
+                response.getHeaders().put(HttpHeader.CONTENT_LENGTH, document.length);
                 body.write(document);
             } else {
                 ApiJson.MAPPER.writeValue(body, result);

@@ -5,19 +5,21 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.eclipse.jetty.io.Content;
-import org.eclipse.jetty.server.Response;
 
 /**
  * A response body that holds back the latest write until the next one, so that {@link #finishBody} can mark it as the
- * last. A body of one write thus gets a Content-Length and leaves in one packet. The writer must do its own buffering.
+ * last. A body of one small write thus gets a Content-Length and leaves in one packet. The writer must do its own buffering.
  * Closing the stream, which a JSON writer also does after a failure, does not complete the response.
  */
 final class ResponseStream extends OutputStream {
-    private final Response response;
+    /** The {@link ClientPace} learns of a client's progress only at the end of a write. */
+    private static final int MAX_WRITE_BYTES = 128 << 10;
+
+    private final Content.Sink response;
     private final ClientPace pace;
     private ByteBuffer pending = ByteBuffer.allocate(0);
 
-    ResponseStream(Response response, ClientPace pace) {
+    ResponseStream(Content.Sink response, ClientPace pace) {
         this.response = response;
         this.pace = pace;
     }
@@ -29,10 +31,13 @@ final class ResponseStream extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-        if (pending.hasRemaining()) {
-            sendPending(/* isLast= */ false);
+        int end = offset + length;
+        for (int start = offset; start < end; start += MAX_WRITE_BYTES) {
+            if (pending.hasRemaining()) {
+                sendPending(/* isLast= */ false);
+            }
+            pending = ByteBuffer.wrap(Arrays.copyOfRange(bytes, start, Math.min(end, start + MAX_WRITE_BYTES)));
         }
-        pending = ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
     }
 
     void finishBody() throws IOException {
