@@ -19,4 +19,6 @@ Most of them were then at the limit of their indexes' memory. The next night als
 
 **Cost.** A machine that is really slow delays a build for as long as queries are refused.
 
+**Measured.** Two overloaded nights replaced no holder, and took 125 and 111 s instead of 145 to 205. After the first, two dead workers at 65 queries a second still collapsed, so this too was one cause of several.
+
 **Test.** `BacklogReplacementTest.holderKeepsItsRowFilesInAnOverload`, which failed without the fix.

@@ -73,5 +73,6 @@ Both tests of a loss in `SubstituteCostTest` fail without it. The second shows t
 
 ## What remains in 0.6.0
 
-A night with two dead workers [still collapses after an overloaded night](faults-on-30-workers.md#the-fourth-series). A substitute reads its candidates from the chunks, and during a build it refills no row file.
+A night with two dead workers meets its latency under the standard load, but [collapses at 1.6 times that load](faults-on-30-workers.md#the-fifth-series), and did so under the standard load on slower machines,
+before [K1093](K1093-replacements-in-an-overload.md) and [more copysets](shared-copysets.md). A substitute reads its candidates from the chunks, and during a build it refills no row file.
 `SubstituteCostTest.queryReadsNoChunkTwoMinutesAfterALossDuringABuild` is expected to fail for that. The simulation has no shared processor, so no test shows the collapse itself.

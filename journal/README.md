@@ -36,6 +36,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [ten-million-rows-per-worker](ten-million-rows-per-worker.md) | 10 million rows per worker, on 66 and on 496 machines |
 | | [time-table-0.5.0](time-table-0.5.0.md) | Where the time of a night goes at 2 billion rows, and what starts K500 |
 | | [night-at-full-size](night-at-full-size.md) | The time table of 0.6.0 beside 0.5.0, and what stands in the way |
+| | [final-run-0.6.0](final-run-0.6.0.md) | The night at full size on the release candidate |
 | | [night-on-66-workers](night-on-66-workers.md) | Successive commits on one cluster |
 | | [one-machine-0.6.0](one-machine-0.6.0.md) | First builds, nights and prints of 0.6.0 and 0.5.0 on one machine |
 | | [faults-on-30-workers](faults-on-30-workers.md) | Nights and queries with dead workers, slow workers and an overload |
@@ -111,6 +112,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
 | | [remote-rows](remote-rows.md) | Searching without a row file, and which indexes stay resident |
 | | [failover](failover.md) | What a lost worker costs queries and builds |
+| | [shared-copysets](shared-copysets.md) | More copysets for a worker with many shards |
 | | [zone-loss](zone-loss.md) | A zone lost during a night, and the floor of its cost |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
@@ -576,3 +578,24 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K1023](K1023-corrected-copy-with-more-columns.md): a re-encoded copy of a corrected and removed file restored the old values
 - [K1024](K1024-restore-loses-removed-file-mark.md): after a restore, a removed file brought back a deleted person
 - [K1025](K1025-corrected-file-returns-deleted-person.md): the corrected version of a removed file brought a deleted person back
+- [K1040](K1040-late-worker-reverts-correction.md): after a restore, a late worker's file reverted a correction
+- [K1041](K1041-rows-that-a-lost-edit-lacks.md): after a restore, a file that a lost edit had missed served a deleted person
+- [K1042](K1042-lost-import-undoes-deletion.md): the rows of an import that a restore had lost escaped deletions
+- [K1050](K1050-verify-memory.md): `verify` ended a worker whose shards an earlier release had sized
+- [K1051](K1051-scans-refuse-themselves.md): concurrent scans with large filters refused their own row selections
+- [K1052](K1052-snapshot-memory.md): imports that the catalog's limit admitted ended the coordinator
+- [K1053](K1053-lists-time-out-in-a-backlog.md): some of 60 concurrent candidate lists time out
+- [K1060](K1060-hidden-leader-error.md): `node add` answered "no leader" although the leader had replied
+- [K1061](K1061-addition-without-a-voter.md): `node add` could succeed without adding the voter
+- [K1062](K1062-erasure-omits-added-worker.md): after a restore, an erasure was confirmed without a worker that was added after the backup
+- [K1063](K1063-purge-forgets-erased-deletion.md): after a purge, a second restore served erased rows
+- [K1070](K1070-hedges-in-an-overload.md): hedges prolonged an overloaded night
+- [K1071](K1071-substitute-cost.md): the cost of a substitute
+- [K1072](K1072-timeout-in-a-backlog.md): a query that timed out in a backlog was reported as unavailable
+- [K1080](K1080-service-records-in-the-level-guard.md): the feature-level guard listed records that are never encoded
+- [K1090](K1090-timestamp-bounds.md): a timestamp bound selected the wrong rows of its own second
+- [K1091](K1091-enum-text.md): the text of a Java enum merged constants, and differed from files
+- [K1092](K1092-large-float-text.md): a CSV float of 2^53 or more was stored as an integer
+- [K1093](K1093-replacements-in-an-overload.md): an overloaded night left healthy workers without shards
+- [K1094](K1094-long-edits-in-python.md): Python gave up on a deletion that took over two minutes
+- [K1095](K1095-large-reply-counts-as-lag.md): an overloaded node disconnected a fast reader of a large binary reply

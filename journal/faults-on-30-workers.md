@@ -110,3 +110,49 @@ The first collapse also had [concentrated substitutes](K1016-concentrated-substi
 ## The fifth series
 
 **Question.** Which methods and files take a substitute's core, and does a night with two dead workers survive after an overloaded one once those costs and the overload's hedges are cut? It needs separate page caches and disks again.
+
+One cluster with AVX-512 in three zones, for 53 core-hours. It was about a third faster than the fourth, and its rows grew from 300M to 338M. All 1,965 compared answers equalled a scan. The seconds are the sum of the phases,
+since some nights first waited up to 38 s for disk space. Each program began with a restart of all nodes and a night that is not listed, as are the nights that refilled restarted workers.
+
+| Program | Condition, in order | Night, s | Moved rows | Query p50, p99 ms | Failed queries | Hedges; index loads; full collections |
+|---|---|--:|--:|---|--:|---|
+| `1dd9c433` | Night | 52 | 6% | 105, 959 | 0 | |
+| | 250 kNN queries a second; one holder replaced | 145 | 13% | 4,289, 19,644 | 18,797 | 19,367; 3,608; 243 |
+| | Workers 7 and 24 dead, no build | | | 51, 399 | 0 | |
+| | The same, a night | 78 | 15% | 130, 1,142 | 0 | |
+| | After two plain nights, 7 and 24 dead, 65 queries a second | 78 | 13% | 114, 1,145 | 0 | 10; 81; 0 |
+| With [eight copysets](shared-copysets.md) | Two nights | 52, 49 | 10%, 9% | 100, 616 and 592 | 0 | |
+| | 250 a second; three holders replaced | 205 | 23% | 3,453, 15,360 | 31,988 | 30,281; 3,522; 223 |
+| | 7 and 24 dead, 65 a second; one more replaced | **173** | 22% | **3,934, 52,691** | **16** | 778; 1,452; 118 |
+| With [K1070](K1070-hedges-in-an-overload.md) and [K1071](K1071-substitute-cost.md) | 250 a second; one holder replaced | 158 | 18% | 3,250, 17,269 | 33,594 | 14,690; 3,749; 251 |
+| With [K1093](K1093-replacements-in-an-overload.md) | Night | 56 | 12% | 111, 760 | 0 | |
+| | No build: 40 a second; 450 a second | | | 65, 652; 140 answers a second | 0; 9,122 | |
+| | 450 a second; 126 answered | 125 | 15% | 276, 12,714 | 46,736 | 1,280; 1,091; 95 |
+| | 7 and 24 dead, no build, from the kill on | | | 45, 451 | 0 | |
+| | The same, a night at 65 a second | **118** | 20% | **3,715, 58,524** | **6** | 101; 725; 60 |
+| | All up: no build; a night | 52 | 11% | 47, 396; 87, 679 | 0 | |
+| | Workers 4 and 16 slowed, and replaced | 63 | 15% | 95, 763 | 0 | |
+| | 450 a second; 138 answered | 111 | 13% | 41, 11,641 | 40,687 | 507; 365; 16 |
+| | 7 and 24 dead, no build, from the kill on | | | 53, 335 | 0 | |
+| | The same, a night | 80 | 17% | 136, 1,104 | 0 | 6; 318; 14 |
+| | All up: a night at 20 a second; no build | 50 | 14% | 100, 556; 38, 486 | 0 | |
+| | 3 and 18 dead, no build, from the kill on | | | 51, 366 | 0 | |
+| | The same, a night | 80 | 18% | 133, 1,252 | 0 | 0; 251; 3 |
+
+The medians of an overload include its refusals. The last program is `b328dd3a` with `30d3eb5e` and `ff188445`, so it lacks the later changes of the memory pools and of overdue calls.
+
+| Target | Result |
+|---|---|
+| Two dead: a p99 of 3 times that with all up | 0.7x, 0.85x and 0.75x. In the first 10 s of the first run, cubes took up to 0.9 s and partial boxes 2.6 s |
+| Two dead, a night: 1.5x, a p99 of 2 s, no failed query | 80 s twice: **1.53x and 1.58x** the preceding plain night, and 1.4x the slowest one. 1.1 and 1.3 s; none |
+| Two slow: the same | 1.2x; 0.8 s; none. Run once |
+| Overload: 4x, and half of the capacity | 2.2x and 2.1x, at about three times the capacity; 126 and 138 answers a second, against 140 and 166 without a build. One window of 10 s counted 272 |
+
+**The collapse is a lack of capacity, and has no single cause.** With two workers dead and a build running, these machines answered 40 queries a second easily, and 65 only from an even placement. In the last collapse no holder
+had been replaced, the workers were 0 to 9% idle, and the slowest searches took a third of their cores. Retries then kept the queues full. The fourth series presumably met that limit at 40, on slower cores.
+
+**These machines never collapsed at 40 queries a second, not even before the changes.** The series therefore does not show that the changes would have saved the fourth one. It shows their effect on the overload, with two caveats:
+the rate rose from 250 to 450 with the last program, and the first three overloaded nights varied by 1.4x.
+
+**What an overload still costs.** In the first such night of the last program, the leader marked 3 workers as slow and raised the shed quarters 46 times; before, it had marked 16 to 19. Suspending both in an overload was not tried, because a slow worker
+can be its cause.
