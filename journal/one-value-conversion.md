@@ -23,7 +23,7 @@ Text has no types. These spellings in a label or a string attribute are refused 
 
 | Source | Spellings |
 |---|---|
-| Unquoted cells, partition directories | `NA`, `NaN`, `nan`, `NULL`, `null`, `#N/A`, `True`, `TRUE`, `False`, `FALSE`, `123.0` and `123,0` |
+| Unquoted cells, partition directories | `NA`, `NaN`, `nan`, `NULL`, `null`, `#N/A`, `True`, `TRUE`, `False`, `FALSE`, `123.0`, `123,0` and [integers with an exponent](K1100-exponent-float-text.md) |
 | String arrays of `.npz` and HDF5, which cannot hold a null | `nan`, `None`, `<NA>` and `NaT`, and the Booleans and integers above, which `astype(str)` writes |
 
 ## Options

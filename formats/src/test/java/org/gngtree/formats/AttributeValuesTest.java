@@ -72,6 +72,41 @@ class AttributeValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1.2345678901234568e+17",
+                "1.2345678901234568E17",
+                "-9.123456789012344e+15",
+                "1e+16",
+                "1.23457E+11",
+                "1,23457E+11"
+            })
+    void exponentTextThatMayHaveLostDigitsIsRefused(String text) throws IOException {
+        InputFile input = writeText("a.tsv", "x\tkey\n0.5\tA17\n1.5\t" + text + "\n");
+        ReadOptions attribute = selectAttributes("key:string");
+        ReadOptions label = selectAttributes().toBuilder().setLabelColumn("key").build();
+
+        for (ReadOptions options : List.of(attribute, setParsesValues(attribute, true))) {
+            assertThatThrownBy(() -> readAttributes(input, options))
+                    .hasMessageContainingAll("(line 3)", "lost digits", "--parse-values=false");
+        }
+        assertThatThrownBy(() -> readLabels(input, label)).hasMessageContaining("lost digits");
+        assertThat(readLabels(input, setParsesValues(label, false))).containsExactly("A17", text);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.2345678E7,12345678", "3.000000000000000000e+00,3", "0.000000000000000000e+00,0"})
+    void exponentTextWithAllDigitsHasTwoReadings(String text, String parsedValue) throws IOException {
+        unquotedTextWithTwoReadingsNeedsTheOption(text, parsedValue);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12E5", "1E5", "1e10", "5e1234", "1.25e+01", "1.5e-07"})
+    void identifierOrFractionWithAnExponentIsAString(String text) throws IOException {
+        otherTextIsAString(text);
+    }
+
     @Test
     void quotesAreTrackedBetweenRunsOfSpaces() throws IOException {
         InputFile input = writeText("a.txt", "x   a   b\n0.5   \"NA\"   NA\n");

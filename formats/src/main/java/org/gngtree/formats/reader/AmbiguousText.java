@@ -1,5 +1,6 @@
 package org.gngtree.formats.reader;
 
+import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -10,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Text without a type that is either a string, or a writer's spelling of a null, a Boolean or an integer. A label or a string
  * attribute refuses it unless {@link ReadOptions#parsesValues} decides. The lists are closed: see journal/one-value-conversion.md.
+ *
+ * @param mayLackDigits whether the text is a rounded number, so that only the text can be stored
  */
-public record AmbiguousText(String text, @Nullable String parsedValue) {
+public record AmbiguousText(String text, @Nullable String parsedValue, boolean mayLackDigits) {
     private static final Set<String> NULLS = Set.of("NA", "NaN", "nan", "NULL", "null", "#N/A");
 
     /** What NumPy's {@code astype(str)} makes of a missing value. */
@@ -19,6 +22,9 @@ public record AmbiguousText(String text, @Nullable String parsedValue) {
 
     private static final Set<String> BOOLEANS = Set.of("True", "False", "TRUE", "FALSE");
     private static final Pattern INTEGRAL_NUMBER = Pattern.compile("(0|-?[1-9]\\d*)[.,]0");
+
+    /** Without a decimal mark or a plus sign, as in {@code 1E5}, the text is an identifier. */
+    private static final Pattern EXPONENT_NUMBER = Pattern.compile("-?\\d([.,]\\d{1,40}[eE]\\+?|[eE]\\+)\\d{1,3}");
 
     /** Returns the scalar for an unquoted cell, or for the value of a partition directory. */
     public static @Nullable Object parseCell(String text, ReadOptions options) {
@@ -35,6 +41,8 @@ public record AmbiguousText(String text, @Nullable String parsedValue) {
             return resolveText(text, null, options);
         } else if (BOOLEANS.contains(text)) {
             return resolveText(text, text.toLowerCase(Locale.ROOT), options);
+        } else if (EXPONENT_NUMBER.matcher(text).matches()) {
+            return parseExponentNumber(text, options);
         }
         if (!text.endsWith("0") || !INTEGRAL_NUMBER.matcher(text).matches()) {
             return text;
@@ -47,7 +55,23 @@ public record AmbiguousText(String text, @Nullable String parsedValue) {
                 : resolveText(text, digits, options);
     }
 
+    /** A negative scale means that the text omits digits, as a spreadsheet's {@code 1.23457E+11} does. */
+    private static @Nullable Object parseExponentNumber(String text, ReadOptions options) {
+        BigDecimal number = new BigDecimal(text.replace(',', '.'));
+        if (number.scale() < 0 || Math.abs(number.doubleValue()) >= AttributeScalars.MIN_INEXACT_FLOAT) {
+            return Boolean.FALSE.equals(options.parsesValues()) ? text : new AmbiguousText(text, null, true);
+        }
+        return number.stripTrailingZeros().scale() > 0
+                ? text
+                : resolveText(text, number.toBigInteger().toString(), options);
+    }
+
     InvalidValueException createRefusal() {
+        if (mayLackDigits) {
+            return new InvalidValueException(
+                    "is '" + text + "', a float that may have lost digits, since it omits some or is 2^53 or more;"
+                            + " write integers or strings, or pass --parse-values=false to store the text");
+        }
         return new InvalidValueException("is '" + text + "', which has two readings; pass --parse-values=true to store "
                 + (parsedValue == null ? "no value" : "'" + parsedValue + "'")
                 + ", or --parse-values=false to store the text");
@@ -56,7 +80,7 @@ public record AmbiguousText(String text, @Nullable String parsedValue) {
     private static @Nullable Object resolveText(String text, @Nullable String parsedValue, ReadOptions options) {
         Boolean parsesValues = options.parsesValues();
         if (parsesValues == null) {
-            return new AmbiguousText(text, parsedValue);
+            return new AmbiguousText(text, parsedValue, false);
         }
         return parsesValues ? parsedValue : text;
     }
