@@ -19,6 +19,7 @@ import org.gngtree.api.UpdateRequest;
 import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A removed file does not undo an edit when it is imported again. */
@@ -102,6 +103,23 @@ class ReturningFileTest {
             Map<String, String> corrected = new TreeMap<>(original);
             corrected.put("person", "b");
             assertThat(tryImport("corrected", 1, corrected)).isTrue();
+        });
+    }
+
+    /** CSV stores null for an empty string, and the spelling of its writer for a timestamp. */
+    @ParameterizedTest
+    @CsvSource({"a.parquet, a.csv, b.PARQUET", "a.jsonl.gz, a.csv.gz, a.2.jsonl.gz"})
+    void copyInAnotherFormatIsNoCorrectedVersion(String originalName, String copyName, String correctedName) {
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport(originalName, 1, Map.of("person", "a", "time", "2026-01-01T13:05:00Z")))
+                    .isTrue();
+            correctPerson();
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, 1, "removal"));
+
+            assertThat(tryImport(copyName, 1, Map.of("person", "a", "time", "2026-01-01 13:05:00+00:00")))
+                    .isFalse();
+            assertThat(tryImport(correctedName, 1, Map.of("person", "b", "time", "2026-01-01T13:05:00Z")))
+                    .isTrue();
         });
     }
 

@@ -321,11 +321,11 @@ public record DatasetInput(
         return withEdits(changed);
     }
 
-    /** Records that the next files are read with the columns {@code keys}. */
-    DatasetInput recordColumns(List<String> keys) {
-        return hasColumnsSince(lastFileId + 1, keys)
+    /** Records that the files from {@code fileId} on are read with the columns {@code keys}. */
+    DatasetInput recordColumns(long fileId, List<String> keys) {
+        return hasColumnsSince(fileId, keys)
                 ? this
-                : withEdits(edits.withLatestColumns(new FileColumnKeys(lastFileId + 1, keys)));
+                : withEdits(edits.withLatestColumns(new FileColumnKeys(fileId, keys)));
     }
 
     /** Returns whether all column digests from file {@code fileId} on are known to cover the columns {@code keys}. */

@@ -95,10 +95,20 @@ final class FileAdmission {
                 .forEach(part -> editor.removeBlob(part.blobName()));
         boolean recordsColumns = usesLevel2Rules
                 && appendedFiles.stream().anyMatch(file -> identifyFile(file).columnDigest() != null);
-        return (recordsColumns ? input.recordColumns(columnKeys) : input)
+        return (recordsColumns ? recordColumns() : input)
                 .removeFiles(replacedFileIds, editor.getNextId())
                 .recordRemovals(replacedFileIds)
                 .appendFiles(appendedFiles, editor.getNextId());
+    }
+
+    private DatasetInput recordColumns() {
+        DatasetInput recorded = input;
+        long fileId = input.lastFileId();
+        for (PendingFile file : appendedFiles) {
+            fileId++;
+            recorded = recorded.recordColumns(fileId, FileColumnKeys.appendExtension(columnKeys, file.name()));
+        }
+        return recorded;
     }
 
     /** Returns the identity that {@code file} has if it is appended next. */
@@ -229,10 +239,10 @@ final class FileAdmission {
         return hasSameVectors(file, held) && (!hasColumns(file) || (hasColumns(held) && hasSameColumns(file, held)));
     }
 
-    /** Another column digest shows a correction only if the bytes differ too, and both files are known to be read with the same columns. */
+    /** Another column digest shows a correction only if the bytes differ too, and both files are known to be read with the same columns and format. */
     private boolean isCorrectedCopy(FileIdentity file, FileIdentity removed) {
         return removed.acceptsCorrectedCopy()
-                && input.hasColumnsSince(removed.id(), columnKeys)
+                && input.hasColumnsSince(removed.id(), FileColumnKeys.appendExtension(columnKeys, file.name()))
                 && file.columnDigest() != null
                 && !isCopy(file, removed)
                 && !hasSameBytes(file, removed);
