@@ -16,4 +16,4 @@ While workers report orphaned files, an edit without matches leaves a deletion o
 **Open.** Only the same bytes are recognized, and an export of the dataset omits the hashes. A lost file that no edit has matched leaves none, although a deletion after its removal or after the restore may concern it:
 such a deletion precedes the import, as for any new file. Feature level 1 records nothing.
 
-**Tests.** `UnexaminedRowsTest`: `sourceOfALostImportDoesNotUndoItsDeletion` and `deletionWithoutMatchesConcernsTheOrphanedFiles` failed before. The variant for level 1 is expected to fail.
+**Tests.** `UnexaminedRowsTest`: `sourceOfALostImportDoesNotUndoItsDeletion` and `deletionWithoutMatchesConcernsTheOrphanedFiles` failed before. The variant for level 1, `reencodedSourceOfALostImportDoesNotUndoItsDeletion` and `sourceOfALostImportDoesNotUndoADeletionAfterTheRestore` are expected to fail. No fix of the last two was tried.

@@ -15,4 +15,4 @@ At level 2 they ask the leader, and so does a decision about an edit whose commi
 
 **Limit.** A leader with an outdated `cluster.json` does not wait. At level 1, another node with one omits the worker's name.
 
-**Test.** `ChangedWorkersRestoreTest.erasureWaitsForAWorkerThatTheCatalogLacks`, which fails without the fix.
+**Test.** `ChangedWorkersRestoreTest.erasureWaitsForAWorkerThatTheCatalogLacks`, which fails without the fix. `erasureWaitsForAWorkerThatTheConfigurationOfTheLeaderLacks` is expected to fail: neither the catalog nor the configuration of that leader names the worker.

@@ -36,11 +36,12 @@ class ChangedWorkersRestoreTest {
 
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
     private boolean workersHaveCurrentConfiguration = true;
+    private boolean coordinatorsHaveCurrentConfiguration = true;
     private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster(
             (descriptor, settings, runtime, log) -> NodeFactory.createWithLevels(() -> featureLevels)
                     .startNode(
                             descriptor,
-                            log != null || workersHaveCurrentConfiguration
+                            (log != null ? coordinatorsHaveCurrentConfiguration : workersHaveCurrentConfiguration)
                                     ? settings
                                     : settings.withConfiguredWorkers(List.of()),
                             runtime,
@@ -277,6 +278,15 @@ class ChangedWorkersRestoreTest {
             }
             scenario.awaitErasure();
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1062: a leader whose cluster.json lacks an added worker confirms an erasure without it",
+            withExceptions = AssertionError.class)
+    void erasureWaitsForAWorkerThatTheConfigurationOfTheLeaderLacks() {
+        coordinatorsHaveCurrentConfiguration = false;
+        erasureWaitsForAWorkerThatTheCatalogLacks(true);
     }
 
     @Test

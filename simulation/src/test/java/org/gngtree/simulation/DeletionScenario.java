@@ -181,8 +181,18 @@ final class DeletionScenario {
     }
 
     long uploadFile(String name, long firstId, int chunkCount, @Nullable String replaceBy, boolean replacesFile) {
+        return uploadFile(name, "rows from " + firstId, firstId, chunkCount, replaceBy, replacesFile);
+    }
+
+    long uploadFile(
+            String name,
+            String fingerprint,
+            long firstId,
+            int chunkCount,
+            @Nullable String replaceBy,
+            boolean replacesFile) {
         String key = createKey();
-        ImportRequest request = new ImportRequest(DIMENSION, 0, null, Map.of(name, "rows from " + firstId), false)
+        ImportRequest request = new ImportRequest(DIMENSION, 0, null, Map.of(name, fingerprint), false)
                 .withSchema(SCHEMA)
                 .withReplaceBy(replaceBy)
                 .withFilePolicy(replacesFile, false);

@@ -7,6 +7,7 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 import java.util.List;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OrphanedFile;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.simulation.cluster.Client;
@@ -94,6 +95,34 @@ class UnexaminedRowsTest {
         sourceOfALostImportDoesNotUndoItsDeletion(false);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "K1042: an edit file identifies the source of a lost import only by its bytes",
+            withExceptions = AssertionError.class)
+    void reencodedSourceOfALostImportDoesNotUndoItsDeletion() {
+        scenario.scripted.runUnchecked(() -> {
+            loseImport(true);
+            applyEdits(false);
+
+            tryImport("second.parquet", "other bytes");
+            assertThat(countRows("p1")).as("the rows of the deleted person").isZero();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1042: a lost import that no lost edit has matched leaves no record",
+            withExceptions = AssertionError.class)
+    void sourceOfALostImportDoesNotUndoADeletionAfterTheRestore() {
+        scenario.scripted.runUnchecked(() -> {
+            loseImport(false);
+            deletePerson("p1");
+
+            tryImport("second.csv", "rows from " + FILE_ROW_COUNT);
+            assertThat(countRows("p1")).as("the rows of the deleted person").isZero();
+        });
+    }
+
     /** The export of orphaned files is refused while they block an erasure. */
     @Test
     void deletionWithoutMatchesConcernsTheOrphanedFiles() {
@@ -122,6 +151,12 @@ class UnexaminedRowsTest {
             deletePerson("p1");
         }
         scenario.forceRecovery(restoreLog, List.of());
+    }
+
+    /** Sends the rows of the lost import, which the commit may refuse. */
+    private void tryImport(String name, String fingerprint) {
+        long importId = scenario.uploadFile(name, fingerprint, FILE_ROW_COUNT, 1, null, false);
+        client.tryWithRetries("commit", ErrorCode.CONFLICT, api -> api.commitImport(importId, 1));
     }
 
     private void deletePerson(String person) {
