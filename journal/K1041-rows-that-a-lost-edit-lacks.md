@@ -9,8 +9,8 @@
 **Fix.** An edit file now has the facts behind those states too (`EditScope`): the ids of the files that the edit could not examine, and a hash of the fingerprint of each file with an edited row.
 `--apply` serves no row of a listed file that a lost edit may concern without naming its rows (`UnexaminedFiles`).
 
-- If the restored catalog has the file as removed, its rows are deleted from the versions, which the lost history had retired.
-- Otherwise the decision fails with 409 and names the file. `--accept-missing-rows` deletes its rows. `--discard` keeps them, and the operator repeats the edits.
+The decision fails with 409 and names the file. `--accept-missing-rows` deletes its rows. `--discard` keeps them, and the operator repeats the edits.
+At first, a file that the restored catalog has as removed was emptied unasked ([K1102](K1102-decision-empties-version.md)).
 
 An edit without matches used to leave no file. It now leaves a deletion of no row, if a file was dropped that the last edit has not recorded.
 

@@ -57,11 +57,10 @@ class UnexaminedRowsTest {
             deletePerson("p1");
             scenario.forceRecovery(restoreLog, List.of());
 
-            if (!isRemovedBefore) {
-                assertThatThrownBy(() -> scenario.recoverDeletions(true))
-                        .hasMessageContainingAll("first.csv", "--accept-missing-rows", "--discard");
-            }
-            applyEdits(!isRemovedBefore);
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContainingAll(
+                            isRemovedBefore ? "file 1," : "first.csv", "--accept-missing-rows", "--discard");
+            applyEdits(true);
 
             assertThat(countRows("p1")).isZero();
             scenario.sendFile("first.csv", 0, 1);
@@ -120,6 +119,28 @@ class UnexaminedRowsTest {
 
             tryImport("second.csv", "rows from " + FILE_ROW_COUNT);
             assertThat(countRows("p1")).as("the rows of the deleted person").isZero();
+        });
+    }
+
+    @Test
+    void refusalForALostChunkNamesTheFilesThatItsAdviceEmpties() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 1, _ -> "p0");
+            scenario.importFile("removed.csv", 1, _ -> "p0");
+            List<String> lostNames = scenario.listChunks().getLast().listBlobNames();
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            scenario.importFile("third.csv", 1, row -> "p" + row % 2);
+            scenario.importFile("fourth.csv", 1, row -> "p" + row % 2);
+            deletePerson("p1");
+            scenario.removeFile(2);
+            scenario.stopNodesCleanly();
+            lostNames.forEach(scenario::destroyFile);
+            scenario.forceRecovery(restoreLog, List.of());
+            scenario.sendFile("third.csv", 2 * FILE_ROW_COUNT, 1);
+            scenario.sendFile("fourth.csv", 3 * FILE_ROW_COUNT, 1);
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContainingAll("lack the ids 20 to 39", "third.csv", "fourth.csv", "--discard");
         });
     }
 

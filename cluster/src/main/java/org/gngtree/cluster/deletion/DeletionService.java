@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.Deletion;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Filter;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -72,6 +73,27 @@ public final class DeletionService {
         }
         EditRecovery recovery = new EditRecovery(node, committer, dataset, request, ownerIds);
         SequencedMap<String, List<EditSection>> files = orphaned.loadFiles(names);
+        try {
+            return executeDecision(catalog, recovery, orphaned, files, applies, acceptsMissingRows, key);
+        } catch (ApiException error) {
+            if (!applies || acceptsMissingRows || error.getCode() != ErrorCode.CONFLICT) {
+                throw error;
+            }
+            List<EditSection> sections = OrphanedEdits.selectNewestSections(files);
+            throw new UnexaminedFiles(recovery, EditScope.uniteScopes(sections))
+                    .extendRefusal(error, EditFile.uniteDeletedIds(sections));
+        }
+    }
+
+    private Deletion executeDecision(
+            Catalog catalog,
+            EditRecovery recovery,
+            OrphanedEdits orphaned,
+            SequencedMap<String, List<EditSection>> files,
+            boolean applies,
+            boolean acceptsMissingRows,
+            String key) {
+        String dataset = recovery.dataset();
         List<EditSection> lostSections = recovery.restoreListedEdits(files, acceptsMissingRows || !applies);
         if (applies) {
             recovery.restoreAttributes(lostSections, acceptsMissingRows);

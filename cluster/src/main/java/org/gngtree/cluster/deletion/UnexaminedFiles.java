@@ -1,12 +1,12 @@
 package org.gngtree.cluster.deletion;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -28,6 +28,8 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
     /** Half of what one deletion takes. */
     private static final long MAX_BATCH_ID_COUNT = 8_000_000;
 
+    private static final int MAX_NAMED_FILE_COUNT = 50;
+
     /** Returns the hashes of the edited files that the dataset does not know. */
     SortedSet<Long> listLostContents() {
         NavigableSet<Long> hashes = new TreeSet<>(scope.contentHashes());
@@ -40,26 +42,21 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
         return hashes;
     }
 
-    /**
-     * Deletes the live rows of the listed ones, apart from {@code deletedIds}. Throws instead for a file that is not removed, unless
-     * {@code acceptsLoss}.
-     */
+    /** Deletes the live rows of the listed ones, apart from {@code deletedIds}. Throws instead, unless {@code acceptsLoss}. */
     void deleteRows(IdSet deletedIds, boolean acceptsLoss, String key) {
-        for (Batch batch : listBatches(recovery.node().catalogClient().readLatest())) {
-            IdSet ids = IdSet.uniteSets(batch.ranges.stream().map(Range::toIds).toList())
-                    .subtractSet(deletedIds);
+        for (List<Range> batch : listBatches(recovery.node().catalogClient().readLatest())) {
+            IdSet ids =
+                    IdSet.uniteSets(batch.stream().map(Range::toIds).toList()).subtractSet(deletedIds);
             Function<Catalog, EditCommitter.Plan> planner = catalog -> EditCommitter.Plan.createDeletion(
                     recovery.committer().findMatches(catalog, recovery.dataset(), ids));
             IdSet liveIds = planner.apply(recovery.node().getCatalog()).uniteIds();
             if (liveIds.isEmpty()) {
                 continue;
             }
-            if (!batch.isRemoved && !acceptsLoss) {
-                throw createRefusal(batch.ranges.stream()
-                        .filter(range -> liveIds.intersectsRange(range.firstId, range.lastId))
-                        .findFirst()
-                        .orElseThrow()
-                        .file);
+            if (!acceptsLoss) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "a lost edit may concern rows of dataset '" + recovery.dataset() + "' that it does not name");
             }
             recovery.committer()
                     .commitEdit(
@@ -70,40 +67,52 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
         }
     }
 
-    private ApiException createRefusal(FileIdentity file) {
+    /** Appends to {@code refusal} the files that {@link #deleteRows} would empty, because one option accepts all losses of a decision. */
+    ApiException extendRefusal(ApiException refusal, IdSet deletedIds) {
+        List<String> files = listBatches(recovery.node().getCatalog()).stream()
+                .flatMap(List::stream)
+                .filter(range -> !range.toIds().subtractSet(deletedIds).isEmpty())
+                .map(range -> "file %d%s, which was %s"
+                        .formatted(
+                                range.file.id(),
+                                range.file.hasErasedName() ? "" : " (" + range.file.name() + ")",
+                                scope.missedFileIds().containsId(range.file.id())
+                                        ? "removed before a lost edit"
+                                        : "imported again since the restore"))
+                .distinct()
+                .toList();
+        if (files.isEmpty()) {
+            return refusal;
+        }
         return new ApiException(
-                ErrorCode.CONFLICT,
-                "a lost edit may concern the rows of file %d (%s) of dataset '%s', but does not name them, because that file was %s."
-                                .formatted(
-                                        file.id(),
-                                        file.name(),
-                                        recovery.dataset(),
-                                        scope.missedFileIds().containsId(file.id())
-                                                ? "removed before it"
-                                                : "imported again since the restore")
-                        + " To delete all rows of such files, repeat the request with --accept-missing-rows (accept_missing_rows=true)."
-                        + " To keep them, use --discard, and repeat all deletions and corrections since the backup");
+                refusal.getCode(),
+                refusal.getMessage()
+                        + ". --accept-missing-rows (accept_missing_rows=true) deletes all rows of these files, also from the versions that have them: "
+                        + files.stream().limit(MAX_NAMED_FILE_COUNT).collect(Collectors.joining("; "))
+                        + (files.size() > MAX_NAMED_FILE_COUNT
+                                ? "; and " + (files.size() - MAX_NAMED_FILE_COUNT) + " more"
+                                : "")
+                        + ". To keep them, use --discard, and repeat all deletions and corrections since the backup",
+                refusal);
     }
 
-    /** Returns the id ranges of the listed files, those of the removed ones last. */
-    private List<Batch> listBatches(Catalog catalog) {
+    /** Returns the id ranges of the listed files. */
+    private List<List<Range>> listBatches(Catalog catalog) {
         Dataset dataset = catalog.requireDataset(recovery.dataset());
-        List<Batch> batches = new ArrayList<>();
+        List<List<Range>> batches = new ArrayList<>();
         long idCount = 0;
         List<InputFile> files = dataset.input().files().stream()
                 .filter(file -> scope.missedFileIds().intersectsRange(file.id(), file.id() + file.countFiles() - 1)
                         || (!scope.contentHashes().isEmpty() && file.id() > catalog.computeNumberFloor()))
-                .sorted(Comparator.comparing(file -> file.endBuildId() != null))
                 .toList();
         for (InputFile file : files) {
-            boolean isRemoved = file.endBuildId() != null;
             for (Range range : listRanges(catalog, dataset, file)) {
                 idCount += range.lastId + 1 - range.firstId;
-                if (batches.isEmpty() || batches.getLast().isRemoved != isRemoved || idCount > MAX_BATCH_ID_COUNT) {
-                    batches.add(new Batch(isRemoved, new ArrayList<>()));
+                if (batches.isEmpty() || idCount > MAX_BATCH_ID_COUNT) {
+                    batches.add(new ArrayList<>());
                     idCount = range.lastId + 1 - range.firstId;
                 }
-                batches.getLast().ranges.add(range);
+                batches.getLast().add(range);
             }
         }
         return batches;
@@ -134,6 +143,4 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
             return IdSet.fromIds(LongStream.rangeClosed(firstId, lastId).toArray());
         }
     }
-
-    private record Batch(boolean isRemoved, List<Range> ranges) {}
 }
