@@ -10,6 +10,6 @@
 
 **Not tried.** Retiring those versions instead, which needs a new catalog command.
 
-**Cost.** One more refusal. Once the loss is accepted, the version stays listed without those rows, and `deleted_row_count` still counts only the repeated deletions.
+**Cost.** One more refusal. Once the loss is accepted, the version stays listed without those rows. `deleted_row_count` includes them, unless an earlier attempt of the request has deleted them.
 
 **Test.** `UnexaminedRowsTest.fileThatALostDeletionHasMissedIsNotServed` now expects the refusal in all cases, and failed before in the one that removes the file before the backup.

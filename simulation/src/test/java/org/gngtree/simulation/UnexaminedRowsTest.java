@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErrorCode;
@@ -60,7 +61,7 @@ class UnexaminedRowsTest {
             assertThatThrownBy(() -> scenario.recoverDeletions(true))
                     .hasMessageContainingAll(
                             isRemovedBefore ? "file 1," : "first.csv", "--accept-missing-rows", "--discard");
-            applyEdits(true);
+            assertThat(applyEdits(true)).isEqualTo(FILE_ROW_COUNT + (hasMatches ? FILE_ROW_COUNT / 2 : 0));
 
             assertThat(countRows("p1")).isZero();
             scenario.sendFile("first.csv", 0, 1);
@@ -163,6 +164,29 @@ class UnexaminedRowsTest {
         });
     }
 
+    /** The open import delays the confirmation of the earlier erasure, which concerns no file of a later import. */
+    @Test
+    void deletionWithoutMatchesConcernsTheOrphanedFilesDespiteAnEarlierErasure() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("first.csv", 1, row -> row == 0 ? "earlier" : "p0");
+            scenario.setRetention(1);
+            scenario.awaitBuild(scenario.submitBuild());
+            deletePerson("earlier");
+            scenario.uploadFile("open.csv", 0, 1, null);
+            scenario.awaitBuild(scenario.submitBuild());
+            scenario.scripted.convergence.waitUntilResolved(
+                    "release", () -> scenario.listEdits().getFirst().releaseId() == null ? "pending" : null);
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            scenario.addRows(1, row -> "p" + row % 2);
+            long importId = scenario.uploadFile("second.csv", FILE_ROW_COUNT, 1, null);
+            client.callWithRetries("commit", api -> api.commitImport(importId, 1));
+            scenario.forceRecovery(restoreLog, List.of());
+            deletePerson("p1");
+
+            assertThat(scenario.getErasureStatus().blockingOrphans()).contains(importId);
+        });
+    }
+
     private void loseImport(boolean deletesPerson) {
         scenario.importFile("first.csv", 1, _ -> "p0");
         scenario.awaitBuild(scenario.submitBuild());
@@ -186,11 +210,15 @@ class UnexaminedRowsTest {
         client.callWithRetries("deletion", api -> api.submitDeletion(DATASET, request, key));
     }
 
-    private void applyEdits(boolean acceptsLoss) {
+    /** Returns the number of deleted rows. */
+    private long applyEdits(boolean acceptsLoss) {
+        AtomicLong rowCount = new AtomicLong();
         scenario.scripted.convergence.runWithDeadline(
                 "decision",
-                () -> client.callWithRetries(
-                        "decision", api -> api.recoverDeletions(DATASET, true, acceptsLoss, "second")));
+                () -> rowCount.set(client.callWithRetries(
+                                "decision", api -> api.recoverDeletions(DATASET, true, acceptsLoss, "second"))
+                        .deletedRowCount()));
+        return rowCount.get();
     }
 
     private int countRows(String person) {

@@ -108,10 +108,11 @@ public final class DeletionService {
         recovery.deleteStaleRows(staleRows.ids(), acceptsMissingRows ? null : deletedIds, key);
         Optional<ApiException> missingRows = chunks.recoverChunks(dataset, staleRows.lostChunks(), acceptsMissingRows);
         Optional<Long> revision;
+        long unexaminedRowCount;
         try {
             UnexaminedFiles unexamined =
                     new UnexaminedFiles(recovery, applies ? EditScope.uniteScopes(lostSections) : EditScope.NONE);
-            unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
+            unexaminedRowCount = unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
             revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();
             recovery.commitDecision(
                     catalog,
@@ -129,7 +130,8 @@ public final class DeletionService {
                 dataset,
                 revision.orElse(catalog.getDatasetRevision(dataset)),
                 revision.map(found -> committer.countRows(node.getCatalog(), dataset, found, false))
-                        .orElse(0L),
+                                .orElse(0L)
+                        + unexaminedRowCount,
                 Deletion.State.COMPLETE);
     }
 

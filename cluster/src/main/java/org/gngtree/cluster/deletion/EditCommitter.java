@@ -201,8 +201,9 @@ public final class EditCommitter {
             return false;
         }
         List<Edit> listed = dataset.input().edits().edits();
-        // An unerased edit already marks all orphaned files of the dataset as blocking.
-        if (listed.stream().allMatch(Edit::erased)
+        // An unerased edit already marks all orphaned files as blocking, unless it was released before the recovery.
+        long idFloor = catalog.findEpoch().computeIdFloor();
+        if (listed.stream().allMatch(edit -> edit.erased() || (edit.releaseId() != null && edit.releaseId() <= idFloor))
                 && catalog.orphanReports().values().stream().anyMatch(report -> report.fileCount() > 0)) {
             return true;
         }

@@ -42,8 +42,9 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
         return hashes;
     }
 
-    /** Deletes the live rows of the listed ones, apart from {@code deletedIds}. Throws instead, unless {@code acceptsLoss}. */
-    void deleteRows(IdSet deletedIds, boolean acceptsLoss, String key) {
+    /** Deletes the live rows of the listed ones, apart from {@code deletedIds}. Returns their count. Throws instead, unless {@code acceptsLoss}. */
+    long deleteRows(IdSet deletedIds, boolean acceptsLoss, String key) {
+        long rowCount = 0;
         for (List<Range> batch : listBatches(recovery.node().catalogClient().readLatest())) {
             IdSet ids =
                     IdSet.uniteSets(batch.stream().map(Range::toIds).toList()).subtractSet(deletedIds);
@@ -64,7 +65,9 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
                             recovery.qualifyKey("unexamined-" + liveIds.getMinId(), key),
                             recovery.request(),
                             planner);
+            rowCount += liveIds.countIds();
         }
+        return rowCount;
     }
 
     /** Appends to {@code refusal} the files that {@link #deleteRows} would empty, because one option accepts all losses of a decision. */
