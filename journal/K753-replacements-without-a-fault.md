@@ -20,6 +20,7 @@ So did two nights on 30 workers with 10M rows each, where the 8 s are no obstacl
 ## At full size
 
 With the final rule, each of the three plain nights on 400 workers still scanned once, during `shards`, for one to four slow machines; 0.5.0 scanned once or twice. The night with prints did not.
+On [faster machines](final-run-0.6.0.md), one of three nights scanned, for one machine.
 
 ## Does that scan pay?
 

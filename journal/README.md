@@ -599,3 +599,8 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K1093](K1093-replacements-in-an-overload.md): an overloaded night left healthy workers without shards
 - [K1094](K1094-long-edits-in-python.md): Python gave up on a deletion that took over two minutes
 - [K1095](K1095-large-reply-counts-as-lag.md): an overloaded node disconnected a fast reader of a large binary reply
+- [K1100](K1100-exponent-float-text.md): CSV floats with an exponent merged identifiers
+- [K1101](K1101-copy-in-another-format.md): an unchanged CSV copy of a corrected and removed Parquet file restored the old values
+- [K1102](K1102-decision-empties-version.md): `recover-deletions --apply` emptied a restored version without a question
+- [K1103](K1103-advice-empties-unnamed-file.md): the advised `--accept-missing-rows` deleted a file that no reply had named
+- [K1104](K1104-earlier-erasure-hides-deletion.md): during an earlier erasure, `orphan export` wrote a person who was deleted after a restore
