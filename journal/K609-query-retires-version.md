@@ -21,4 +21,5 @@ An import token can also delete rows, with `--replace-by`. That is the role's do
 
 **Tests.** `UnindexedRowsTest.queryRetiresNoVersion` at both levels, and `CatalogTest.provisionalVersionsRetireOnlyEachOther`.
 
-**The simulation's check** still allowed only the retention in all, and a seed later met a provisional version beside a regular one. It now bounds each kind by the retention, as the manual does. Its count of builds per idempotency key likewise leaves out the automatic ones.
+**The simulation's check** still allowed only the retention in all, and seed 18 later met a provisional version beside a regular one. The first replacement bounded each kind by the retention and allowed any number of automatic builds, which an independent check found too weak.
+It now allows as many regular versions as the retention, provisional ones only among that many latest versions, and one automatic build per dataset and latest version.

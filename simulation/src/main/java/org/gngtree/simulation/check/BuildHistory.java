@@ -12,14 +12,18 @@ import java.util.TreeSet;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Version;
 import org.gngtree.simulation.runtime.Trace;
 
 /** The builds that clients submitted, the furthest status that any client has seen of each, and their checks. */
 public final class BuildHistory {
     private final Trace trace;
     private final Set<Long> automaticBuildIds = new TreeSet<>();
+    private final Map<DatasetVersion, Long> automaticBuildIdsByVersion = new HashMap<>();
     private final SortedMap<Long, Submission> submissions = new TreeMap<>();
     private final Map<Long, BuildStatus> furthestStatuses = new HashMap<>();
     private final Set<Long> cancelRequestedIds = new HashSet<>();
@@ -94,11 +98,22 @@ public final class BuildHistory {
         statuses.forEach(status -> checkStatus(status, earlierStatuses));
     }
 
-    /** Records the builds that the cluster has submitted for the sake of queries, which a status does not mark. */
+    /** Records the builds that the cluster has submitted for the sake of queries, which a status does not mark, and allows one per version. */
     public void recordAutomaticBuilds(Catalog catalog) {
-        catalog.builds().values().stream()
-                .filter(build -> build.specification().provisional() != null)
-                .forEach(build -> automaticBuildIds.add(build.id()));
+        for (Build build : catalog.builds().values()) {
+            if (build.specification().provisional() != null && automaticBuildIds.add(build.id())) {
+                Dataset dataset = catalog.requireDataset(build.specification().dataset());
+                DatasetVersion latest = new DatasetVersion(
+                        dataset.name(),
+                        dataset.findLatestVersion().map(Version::number).orElse(0L));
+                Long earlierId = automaticBuildIdsByVersion.putIfAbsent(latest, build.id());
+                trace.require(
+                        earlierId == null,
+                        "build-accounting",
+                        () -> "the automatic builds " + earlierId + " and " + build.id() + " were both submitted at "
+                                + latest);
+            }
+        }
     }
 
     /** Checks that the final listing has exactly one build per idempotency key and scheduled run, besides the automatic ones. */
@@ -122,6 +137,8 @@ public final class BuildHistory {
                         && BuildPhase.fromName(status.phase()).compareTo(BuildPhase.fromName(earlier.phase())) < 0)
                 || (status.state() == BuildState.QUEUED && earlier.state() == BuildState.RUNNING);
     }
+
+    private record DatasetVersion(String dataset, long version) {}
 
     private record Submission(DatasetHistory dataset, BuildRequest request, long rowCount) {
         boolean matchesStatus(BuildStatus status) {

@@ -137,14 +137,7 @@ public final class DatasetHistory {
                 latestVersion >= minVersion,
                 "version-lost",
                 () -> status + " lacks acknowledged version " + minVersion);
-        long provisionalCount = status.versions().stream()
-                .filter(version -> provisionalVersions.contains(version.version()))
-                .count();
-        trace.require(
-                Math.max(provisionalCount, status.versions().size() - provisionalCount)
-                        <= status.retainedVersionCount(),
-                "retention",
-                () -> status + " has more versions than it retains");
+        checkRetention(status);
         for (DatasetStatus.Version version : status.versions()) {
             DatasetStatus.Version earlier = reportedVersions.putIfAbsent(version.version(), version);
             trace.require(
@@ -153,6 +146,22 @@ public final class DatasetHistory {
                     () -> name + ": " + earlier + " became " + version);
         }
         acknowledgeVersion(latestVersion);
+    }
+
+    /** A regular version is retired by later regular versions, and a provisional one by later versions of either kind. */
+    private void checkRetention(DatasetStatus status) {
+        List<Long> numbers =
+                status.versions().stream().map(DatasetStatus.Version::version).toList();
+        long regularCount = numbers.stream()
+                .filter(number -> !provisionalVersions.contains(number))
+                .count();
+        trace.require(
+                regularCount <= status.retainedVersionCount()
+                        && numbers.reversed().stream()
+                                .skip(status.retainedVersionCount())
+                                .noneMatch(provisionalVersions::contains),
+                "retention",
+                () -> status + " has more versions than it retains; provisional versions: " + provisionalVersions);
     }
 
     /** Records an answer, whose version must be at least {@code minVersion} unless the request names one. */
