@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportedFile;
@@ -186,8 +188,9 @@ class MergedFilesTest {
     }
 
     /** A stopped worker keeps the merged chunk. No orphaned piece has the rows of the removed file, and only one piece has the correction. */
-    @Test
-    void restoredCatalogCombinesACorrectedPieceWithTheMergedChunk() {
+    @ParameterizedTest(name = "apply: {0}")
+    @ValueSource(booleans = {true, false})
+    void restoredCatalogCombinesACorrectedPieceWithTheMergedChunk(boolean applies) {
         runWithMergedFiles(() -> {
             Runnable restoreLog = cluster.backUpLog();
             Blob merged = cluster.getCommittedCatalog()
@@ -204,11 +207,18 @@ class MergedFilesTest {
 
             assertThatThrownBy(
                             () -> client.callWithRetries("apply", api -> api.recoverDeletions(DATASET, true, "first")))
+                    .isInstanceOfSatisfying(
+                            ApiException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CONFLICT))
                     .hasMessageContaining("p4.csv");
-            client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, false, "decision"));
+            client.callWithRetries("recover", api -> api.recoverDeletions(DATASET, applies, applies, "decision"));
+            if (applies) {
+                scenario.model.recordRemoval(5, scenario.revision);
+            }
 
-            assertThat(scenario.buildVersion().rowCount()).isEqualTo(FILE_COUNT * FILE_ROW_COUNT);
-            scenario.checkPersons("p1", "folded", "p4", "p9");
+            assertThat(scenario.buildVersion().rowCount())
+                    .isEqualTo((applies ? FILE_COUNT - 1 : FILE_COUNT) * FILE_ROW_COUNT);
+            scenario.checkPersons("p1", "folded", "p3", "p4", "p5", "p9", "shared");
         });
     }
 
