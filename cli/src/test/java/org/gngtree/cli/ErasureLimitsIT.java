@@ -43,6 +43,12 @@ class ErasureLimitsIT {
                         && !findFiles("other", LABEL).isEmpty());
         nodes.runCommand("dataset", "delete-rows", "rows", "--filter", "{\"label\": {\"eq\": \"" + LABEL + "\"}}");
         awaitOmittedDirectory("omitted");
+        waitUntil(
+                "no directory in use has the row",
+                () -> findFiles("kept", LABEL).isEmpty()
+                        && findFiles("other", LABEL).isEmpty());
+        assertThat(findFiles("omitted", LABEL)).isNotEmpty();
+        assertThat(getErasureStatus().get("pending_row_count").asLong()).isEqualTo(1);
 
         // A returning directory has its earlier id, and the one that has replaced it is omitted in turn.
         replacement.destroyForcibly().waitFor();
@@ -65,7 +71,7 @@ class ErasureLimitsIT {
 
     @Test
     void noDirectoryInUseHasTheRow() throws IOException {
-        for (String name : List.of("coordinator", "kept")) {
+        for (String name : List.of("coordinator", "kept", "other")) {
             assertThat(findFiles(name, LABEL)).isEmpty();
         }
     }
