@@ -9,4 +9,7 @@ queued or refused, now gets `overloaded`. It also halves the node's window. A ti
 
 **What remains.** The timeouts themselves are as frequent as before: three queries on 2 of 10 seeds. Their work is still wasted.
 
-**Tests.** `QueryOverloadTest` accepts only `overloaded` again. `QueryAdmissionTest.defaultTimeoutCountsAsOverloadOnlyInABacklog` fails without the new code.
+A burst that reaches idle nodes is worse, and its timeouts still have the code `unavailable`: of 200 queries in 1 s, with searches ten times as slow as in the sustained test, 14 to 150 timed out on each of 6 seeds (simulated).
+
+**Tests.** The sustained case of `QueryOverloadTest` accepts only the code `overloaded`. That is weaker than its original form, in which this code excluded a timeout; an independent check of the changed tests found that.
+`QueryOverloadTest.noAdmittedQueryTimesOut` sends the burst, checks the messages, and is expected to fail. `QueryAdmissionTest.defaultTimeoutCountsAsOverloadOnlyInABacklog` fails without the new code.

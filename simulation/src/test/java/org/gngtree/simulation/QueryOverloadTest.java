@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
@@ -13,6 +14,7 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many nodes receive single queries faster than the workers can search them, and no client slows down. */
 class QueryOverloadTest {
@@ -41,6 +43,24 @@ class QueryOverloadTest {
         });
     }
 
+    /** A burst reaches idle nodes, which have not observed a backlog yet. */
+    @Test
+    @ExpectedToFail(value = "K1072: admitted queries time out in a backlog", withExceptions = AssertionError.class)
+    void noAdmittedQueryTimesOut() {
+        List<ApiException> errors = new ArrayList<>();
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            setSearchSlowdown(10 * SEARCH_SLOWDOWN);
+            assertThat(tryQuery(scripted.client.drawNode(), errors::add))
+                    .as("a single query is answered")
+                    .isTrue();
+            sendQueries(Duration.ofMillis(5), Duration.ofSeconds(1), errors::add)
+                    .forEach(CompletableFuture::join);
+            setSearchSlowdown(1);
+        });
+
+        assertThat(errors).map(ApiException::getMessage).noneMatch(message -> message.contains("timed out"));
+    }
+
     private Load runLoad(Duration interval, Duration duration) {
         scenario.takeCallCount("query.search");
         List<CompletableFuture<Boolean>> outcomes = sendQueries(interval, duration);
@@ -50,22 +70,30 @@ class QueryOverloadTest {
     }
 
     private List<CompletableFuture<Boolean>> sendQueries(Duration interval, Duration duration) {
+        return sendQueries(
+                interval,
+                duration,
+                error -> assertThat(error.getCode()).as(error.getMessage()).isEqualTo(ErrorCode.OVERLOADED));
+    }
+
+    private List<CompletableFuture<Boolean>> sendQueries(
+            Duration interval, Duration duration, Consumer<ApiException> errorHandler) {
         List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
         while (outcomes.size() < duration.dividedBy(interval)) {
             SimulatedNode receiver = scripted.client.drawNode();
-            outcomes.add(tasks.forkTask(() -> tryQuery(receiver)));
+            outcomes.add(tasks.forkTask(() -> tryQuery(receiver, errorHandler)));
             tasks.sleep(interval);
         }
         return outcomes;
     }
 
-    private boolean tryQuery(SimulatedNode receiver) {
+    private boolean tryQuery(SimulatedNode receiver, Consumer<ApiException> errorHandler) {
         QueryRequest request = QueryRequest.createKnn(scripted.dataset.getRow(0), RowFileScenario.ROW_COUNT / 3);
         try {
             scripted.client.callNode(receiver, api -> api.runQuery(scripted.dataset.getName(), request));
             return true;
         } catch (ApiException error) {
-            assertThat(error.getCode()).as(error.getMessage()).isEqualTo(ErrorCode.OVERLOADED);
+            errorHandler.accept(error);
             return false;
         }
     }
