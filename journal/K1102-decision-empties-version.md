@@ -10,6 +10,6 @@
 
 **Not tried.** Retiring those versions instead, which needs a new catalog command.
 
-**Cost.** One more refusal. Once the loss is accepted, the version stays listed without those rows. `deleted_row_count` includes them, unless an earlier attempt of the request has deleted them.
+**Cost.** One more refusal. Once the loss is accepted, the version stays listed without those rows. `deleted_row_count` includes them. The first version counted only those of the last attempt, which one of eight seeds showed.
 
 **Test.** `UnexaminedRowsTest.fileThatALostDeletionHasMissedIsNotServed` now expects the refusal in all cases, and failed before in the one that removes the file before the backup.

@@ -112,7 +112,8 @@ public final class DeletionService {
         try {
             UnexaminedFiles unexamined =
                     new UnexaminedFiles(recovery, applies ? EditScope.uniteScopes(lostSections) : EditScope.NONE);
-            unexaminedRowCount = unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
+            unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
+            unexaminedRowCount = unexamined.countDeletedRows(key);
             revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();
             recovery.commitDecision(
                     catalog,

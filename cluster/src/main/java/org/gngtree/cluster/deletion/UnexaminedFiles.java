@@ -3,6 +3,7 @@ package org.gngtree.cluster.deletion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -42,32 +43,45 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
         return hashes;
     }
 
-    /** Deletes the live rows of the listed ones, apart from {@code deletedIds}. Returns their count. Throws instead, unless {@code acceptsLoss}. */
-    long deleteRows(IdSet deletedIds, boolean acceptsLoss, String key) {
-        long rowCount = 0;
+    /** Deletes the live rows of the listed ones, apart from {@code deletedIds}. Throws instead, unless {@code acceptsLoss}. */
+    void deleteRows(IdSet deletedIds, boolean acceptsLoss, String key) {
+        int editIndex = 0;
         for (List<Range> batch : listBatches(recovery.node().catalogClient().readLatest())) {
             IdSet ids =
                     IdSet.uniteSets(batch.stream().map(Range::toIds).toList()).subtractSet(deletedIds);
             Function<Catalog, EditCommitter.Plan> planner = catalog -> EditCommitter.Plan.createDeletion(
                     recovery.committer().findMatches(catalog, recovery.dataset(), ids));
-            IdSet liveIds = planner.apply(recovery.node().getCatalog()).uniteIds();
-            if (liveIds.isEmpty()) {
-                continue;
+            // A key that an earlier attempt has used commits nothing.
+            while (!planner.apply(recovery.node().catalogClient().readLatest())
+                    .uniteIds()
+                    .isEmpty()) {
+                if (!acceptsLoss) {
+                    throw new ApiException(
+                            ErrorCode.CONFLICT,
+                            "a lost edit may concern rows of dataset '" + recovery.dataset()
+                                    + "' that it does not name");
+                }
+                recovery.committer()
+                        .commitEdit(recovery.dataset(), formatKey(editIndex, key), recovery.request(), planner);
+                editIndex++;
             }
-            if (!acceptsLoss) {
-                throw new ApiException(
-                        ErrorCode.CONFLICT,
-                        "a lost edit may concern rows of dataset '" + recovery.dataset() + "' that it does not name");
-            }
-            recovery.committer()
-                    .commitEdit(
-                            recovery.dataset(),
-                            recovery.qualifyKey("unexamined-" + liveIds.getMinId(), key),
-                            recovery.request(),
-                            planner);
-            rowCount += liveIds.countIds();
         }
-        return rowCount;
+    }
+
+    /** Returns the number of rows that {@link #deleteRows} has deleted in all attempts with {@code key}. */
+    long countDeletedRows(String key) {
+        Catalog catalog = recovery.node().getCatalog();
+        return Stream.iterate(0, editIndex -> editIndex + 1)
+                .map(editIndex -> EditCommitter.findRevision(catalog, recovery.dataset(), formatKey(editIndex, key)))
+                .takeWhile(Optional::isPresent)
+                .mapToLong(revision ->
+                        recovery.committer().countRows(catalog, recovery.dataset(), revision.orElseThrow(), false))
+                .sum();
+    }
+
+    /** No key of a client has a control character. */
+    private static String formatKey(int editIndex, String key) {
+        return "\0unexamined-" + editIndex + "-" + key;
     }
 
     /** Appends to {@code refusal} the files that {@link #deleteRows} would empty, because one option accepts all losses of a decision. */
