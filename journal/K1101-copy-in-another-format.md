@@ -14,4 +14,4 @@
 
 **Limit.** As before, nothing checks that the differences are the corrections. A copy with the same extension, in which another program has respelled a timestamp, is appended. Names without an extension count as one format.
 
-**Test.** `ReturningFileTest.copyInAnotherFormatIsNoCorrectedVersion`, which failed before.
+**Test.** `ReturningFileTest.copyInAnotherFormatIsNoCorrectedVersion`, which failed before. `copyWithARespelledValueIsNoCorrectedVersion` shows the limit, and is expected to fail.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A removed file does not undo an edit when it is imported again. */
 class ReturningFileTest {
@@ -121,6 +122,12 @@ class ReturningFileTest {
             assertThat(tryImport(correctedName, 1, Map.of("person", "b", "time", "2026-01-01T13:05:00Z")))
                     .isTrue();
         });
+    }
+
+    @Test
+    @ExpectedToFail("K1023: any other value in a copy with the same extension counts as the correction")
+    void copyWithARespelledValueIsNoCorrectedVersion() {
+        copyInAnotherFormatIsNoCorrectedVersion("a.csv", "b.csv", "c.csv");
     }
 
     @Test
