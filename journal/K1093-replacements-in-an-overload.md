@@ -21,4 +21,4 @@ Most of them were then at the limit of their indexes' memory. The next night als
 
 **Measured.** Two overloaded nights replaced no holder, and took 125 and 111 s instead of 145 to 205. After the first, two dead workers at 65 queries a second still collapsed, so this too was one cause of several.
 
-**Test.** `BacklogReplacementTest.holderKeepsItsRowFilesInAnOverload`, which failed without the fix.
+**Test.** `BacklogReplacementTest.holderKeepsItsRowFilesInAnOverload`, which failed without the fix. Its first version also failed on 2 of 10 seeds with the fix; on the one examined, the holder had been silent for 16 s, and was replaced for that. It now withholds those reports.

@@ -40,11 +40,12 @@ class BacklogReplacementTest implements ClusterListener {
         });
     }
 
-    /** K1093. */
+    /** K1093. The reports of waits do not arrive, because a holder that is silent for long is replaced in an overload too. */
     @Test
     void holderKeepsItsRowFilesInAnOverload() {
         QueryFlood flood = new QueryFlood(scenario);
         flood.runInOverload(() -> {
+            cluster.getNetwork().delayCalls(_ -> true, "leader.report-holders", Duration.ofMinutes(10));
             cluster.addListener(this);
 
             var build =
