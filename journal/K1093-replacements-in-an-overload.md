@@ -21,4 +21,7 @@ Most of them were then at the limit of their indexes' memory. The next night als
 
 **Measured.** Two overloaded nights replaced no holder, and took 125 and 111 s instead of 145 to 205. After the first, two dead workers at 65 queries a second still collapsed, so this too was one cause of several.
 
-**Test.** `BacklogReplacementTest.holderKeepsItsRowFilesInAnOverload`, which failed without the fix. Its first version also failed on 2 of 10 seeds with the fix; on the one examined, the holder had been silent for 16 s, and was replaced for that. It now withholds those reports.
+**Test.** `BacklogReplacementTest.holderKeepsItsRowFilesInAnOverload`, which failed without the fix.
+
+**What remains.** With the fix, that test still fails on seeds 3 and 7 of 10. On seed 3 a caller had waited 16 s for the holder, which was replaced as silent; seed 7 was not examined. The five-fold slowdown of the test exceeds what an overload causes,
+and the two real nights replaced none. A version that withheld the reports of waits passed all ten seeds, and failed without the fix. An independent model reviewer judged it weaker, so it was not kept.

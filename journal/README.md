@@ -37,6 +37,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [time-table-0.5.0](time-table-0.5.0.md) | Where the time of a night goes at 2 billion rows, and what starts K500 |
 | | [night-at-full-size](night-at-full-size.md) | The time table of 0.6.0 beside 0.5.0, and what stands in the way |
 | | [final-run-0.6.0](final-run-0.6.0.md) | The night at full size on the release candidate |
+| | [final-check-0.6.0](final-check-0.6.0.md) | The histories and scripts on the release candidate, and the open leads |
 | | [night-on-66-workers](night-on-66-workers.md) | Successive commits on one cluster |
 | | [one-machine-0.6.0](one-machine-0.6.0.md) | First builds, nights and prints of 0.6.0 and 0.5.0 on one machine |
 | | [faults-on-30-workers](faults-on-30-workers.md) | Nights and queries with dead workers, slow workers and an overload |
@@ -604,3 +605,4 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K1102](K1102-decision-empties-version.md): `recover-deletions --apply` emptied a restored version without a question
 - [K1103](K1103-advice-empties-unnamed-file.md): the advised `--accept-missing-rows` deleted a file that no reply had named
 - [K1104](K1104-earlier-erasure-hides-deletion.md): during an earlier erasure, `orphan export` wrote a person who was deleted after a restore
+- [K1105](K1105-revived-import-blocks-edits.md): an import that a restore revives blocks the edits of its dataset

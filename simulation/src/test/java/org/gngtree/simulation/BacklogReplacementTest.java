@@ -40,12 +40,11 @@ class BacklogReplacementTest implements ClusterListener {
         });
     }
 
-    /** K1093. The reports of waits do not arrive, because a holder that is silent for long is replaced in an overload too. */
+    /** K1093. */
     @Test
     void holderKeepsItsRowFilesInAnOverload() {
         QueryFlood flood = new QueryFlood(scenario);
         flood.runInOverload(() -> {
-            cluster.getNetwork().delayCalls(_ -> true, "leader.report-holders", Duration.ofMinutes(10));
             cluster.addListener(this);
 
             var build =

@@ -187,6 +187,43 @@ class UnexaminedRowsTest {
         });
     }
 
+    @Test
+    @ExpectedToFail("K1105: a restore revives an import without its files, which every edit must search")
+    void importThatWasAbortedAfterTheBackupBlocksNoDeletion() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("first.csv", 1, row -> "p" + row % 2);
+            scenario.addRows(1, _ -> "other");
+            long importId = scenario.uploadFile("open.csv", "other contents", FILE_ROW_COUNT, 1, null, false);
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            String columnName = scenario.cluster
+                    .getCommittedCatalog()
+                    .requireImport(importId)
+                    .labels()
+                    .get(0)
+                    .blobName();
+            client.runWithRetries("abort", api -> api.abortImport(importId, "abort"));
+            scenario.scripted.convergence.waitUntilResolved(
+                    "removal",
+                    () -> scenario.cluster.getNodes().stream()
+                            .map(SimulatedNode::getName)
+                            .filter(name ->
+                                    name.startsWith("worker") && scenario.cluster.hasIntactFile(name, columnName))
+                            .findFirst()
+                            .orElse(null));
+            // Its writes make the removals durable.
+            scenario.awaitBuild(scenario.submitBuild());
+            scenario.forceRecovery(restoreLog, List.of());
+
+            assertThat(countRows("p1")).isEqualTo(FILE_ROW_COUNT / 2);
+
+            var request = new DeletionRequest(DeletionScenario.selectPersons("p1"), null);
+            client.callNode(
+                    scenario.cluster.getNode("coordinator-0"), api -> api.submitDeletion(DATASET, request, "single"));
+
+            assertThat(countRows("p1")).isZero();
+        });
+    }
+
     private void loseImport(boolean deletesPerson) {
         scenario.importFile("first.csv", 1, _ -> "p0");
         scenario.awaitBuild(scenario.submitBuild());

@@ -1,0 +1,34 @@
+# The final check of 0.6.0
+
+Independent model testers, who wrote none of the code, ran these on real processes. The machine's load exceeded 100 for part of the time.
+
+## Histories
+
+All had TLS and five coordinators. **None showed lost confirmed data or a wrong answer.** One found [K1105](K1105-revived-import-blocks-edits.md).
+
+| Clients | Commit | Entries | Faults |
+|---|---|--:|---|
+| HTTP | `243d6742` | 20,621 | A restore, a forced recovery, power loss of all nodes, slow and empty disks, a one-way partition, kills, changing leaders |
+| The command, Python, Java | `db59f8b6` | 4,477 | One-way partitions, slow disks, power loss, a drain, pauses, kills; 460 faults of endpoints and 112 of S3 |
+| HTTP | `db59f8b6` | 23,731 | One-way and other partitions, drains, corrupt files, a lost zone, a clock jump, power loss; slow, full, empty and old disks |
+| HTTP | `8b4d817a` | 18,569 | One-way partitions, a slow disk, power loss, a restore |
+| The command, Python, Java | `8b4d817a` | 820 | One-way partitions, slow disks, power loss; 69 faults of endpoints and 6 of S3 |
+
+The checkers caught 78 of 79 falsifications, and the last one, a lost pin, after a repair. 44 digests equalled those of a local build. After `8b4d817a`, the product changed only in the rows that a repeated decision counts.
+
+**Not checked:** on `8b4d817a`, drains, forced recoveries and completed erasures, because K1105 stalled that history. On any commit, partitions longer than the lease, the erasure of attributes, `--discard`, token expiry, the audit log, upgrades and overload.
+Other testers ran upgrades from real nodes of 0.5.0, `--discard` and an overload, each against a model of their own.
+
+## Reproduction scripts
+
+All 157 scripts of earlier bugs ran, with 17 of the latest finds, on commits from `3a08ea3f` to `5add6068`. 162 passed unchanged, 70 of them without their controls. Ten passed as copies: eight follow a changed procedure or retry their set-up,
+one needs another trigger, and one keeps only its control, because its plan no longer exists. K6 and K1105 fail.
+
+## Leads
+
+- After a corruption, retired index and row files stayed for over 200 s instead of a minute.
+- Two replies of `erasure-status` had pending rows, but named no blocker.
+- After `node remove`, an edit stayed pending for 407 s across elections.
+- `recover-deletions` once refused a dataset from an export for rows that no file lacked.
+- By reading: recorded refusals count towards the catalog's limit for seven days; the deleted ids of `verify` are not reserved; a purge and a second restore forget the hashes of lost files; a copied data directory keeps its id.
+- A Python bound at midnight without a zone becomes a date, so `gt` and `lte` should misplace a row with a zone at exactly that time (by reading).
