@@ -1,6 +1,6 @@
 # K1080: the feature-level guard listed records that are never encoded
 
-**Found by** a trial run of `store-release`, and by another fixer's run of the guard. It is a fault of the test; the product was right.
+**Found by** a trial run of `store-release`. It is a fault of the test; the product was right.
 
 **Symptom.** After the fix of K1021, `FeatureLevelGuardIT` failed with `- field ChunkReplacer.onFailure Consumer<Chunk>`.
 

@@ -606,3 +606,4 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K1103](K1103-advice-empties-unnamed-file.md): the advised `--accept-missing-rows` deleted a file that no reply had named
 - [K1104](K1104-earlier-erasure-hides-deletion.md): during an earlier erasure, `orphan export` wrote a person who was deleted after a restore
 - [K1105](K1105-revived-import-blocks-edits.md): an import that a restore revives blocks the edits of its dataset
+- [K1106](K1106-erasure-race-in-a-test.md): a test's erasure of a disk raced with its running member

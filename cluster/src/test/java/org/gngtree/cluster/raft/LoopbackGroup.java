@@ -314,8 +314,11 @@ final class LoopbackGroup implements Closeable {
         blockedRaftLinks.clear();
     }
 
+    /** The directory is renamed first, because a running member may create or delete a file during a recursive deletion. */
     void eraseDisk(int index) throws IOException {
-        FileUtils.deleteFully(getDirectory(index));
+        if (Files.exists(getDirectory(index))) {
+            FileUtils.deleteFully(Files.move(getDirectory(index), root.resolve("erased-" + UUID.randomUUID())));
+        }
     }
 
     void damageFirstEntry(int index) throws IOException {
