@@ -22,7 +22,7 @@
 
 **Cost.** After the loss of a disk, also with `init --replace`, every erasure stays pending until the operator runs the command. That includes rows that were imported later. Deletions and queries do not wait.
 
-**Limits.** Only directories that a worker has registered at level 2 are known, and a restore returns to the backup's list. A worker that crashes within its first heartbeat can have fetched files without a registration.
+**Limits.** Only directories that a worker has registered at level 2 are known, and a restore returns to the backup's list. A worker [registers a directory before it writes there](K1107-files-before-directory-registration.md).
 
 **Tests.** `OmittedDirectoryTest`, and `ErasureLimitsIT.noOmittedDirectoryHasTheRow` on real processes. `erasureWaitsAtFeatureLevel1` is expected to fail.
 

@@ -22,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OmittedDirectoryTest {
     private static final String WORKER = "worker-0";
     private static final Duration COLLECTION_TIME = Duration.ofMinutes(3);
+    private static final Duration REGISTRATION_DELAY = Duration.ofSeconds(3);
 
     private final Map<String, List<String>> directoryIds = new HashMap<>(Map.of(WORKER, List.of("a", "b")));
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
@@ -76,6 +77,23 @@ class OmittedDirectoryTest {
     }
 
     @Test
+    void erasureWaitsForADirectoryThatGetsRowsRightAfterTheStart() {
+        scenario.scripted.runUnchecked(() -> {
+            Runnable endDelay = delayRegistrations();
+            startWorker("a", "b", "c");
+            storeRowsAndOmitDirectory(endDelay, "c");
+        });
+    }
+
+    /** The first registration of a new cluster precedes its feature level, and thus has no directories. */
+    @Test
+    void erasureWaitsForADirectoryThatGetsRowsRightAfterTheFirstRegistration() {
+        directoryIds.put(WORKER, List.of("a", "b", "c"));
+        Runnable endDelay = delayRegistrations();
+        scenario.scripted.runUnchecked(() -> storeRowsAndOmitDirectory(endDelay, "c"));
+    }
+
+    @Test
     @ExpectedToFail("K607: at feature level 1, an erasure is confirmed although a data directory is omitted")
     void erasureWaitsAtFeatureLevel1() {
         featureLevels = FeatureLevels.INITIAL;
@@ -89,6 +107,20 @@ class OmittedDirectoryTest {
         assertBlockingDirectory("b");
     }
 
+    private Runnable delayRegistrations() {
+        return scenario.cluster.getNetwork().delayCalls(_ -> true, "leader.register", REGISTRATION_DELAY);
+    }
+
+    private void storeRowsAndOmitDirectory(Runnable endDelay, String id) {
+        scenario.importFile("base.csv", 5, row -> row % 20 == 0 ? "p0" : "p1");
+        assertThat(scenario.cluster.getCommittedCatalog().blobs().values())
+                .anyMatch(blob -> blob.replicas().contains(WORKER));
+        endDelay.run();
+        restartWorker("a", "b");
+        scenario.deletePersons("p0");
+        assertBlockingDirectory(id);
+    }
+
     private void assertBlockingDirectory(String id) {
         scenario.client.sleep(COLLECTION_TIME);
         assertThat(scenario.findDeletedRows()).isEmpty();
@@ -98,11 +130,15 @@ class OmittedDirectoryTest {
     }
 
     private void restartWorker(String... ids) {
+        startWorker(ids);
+        scenario.scripted.convergence.awaitNodes();
+    }
+
+    private void startWorker(String... ids) {
         SimulatedNode worker = scenario.cluster.getNode(WORKER);
         worker.getMachine().killProcess();
         directoryIds.put(WORKER, List.of(ids));
         scenario.cluster.startNode(worker);
-        scenario.scripted.convergence.awaitNodes();
     }
 
     private void removeDirectory(String id, String key) {

@@ -46,8 +46,13 @@ public record Registration(
                 && member.taskSlotCount() == taskSlotCount
                 && Objects.equals(member.maxSubtreeBytes(), maxSubtreeBytes)
                 && Objects.equals(member.featureLevels(), featureLevels)
-                && member.resolveDirectories()
-                        .entrySet()
-                        .containsAll(resolveDirectories().entrySet());
+                && hasDirectoriesIn(catalog);
+    }
+
+    /** Returns whether {@code catalog} records each of {@link #directories} for this node. */
+    public boolean hasDirectoriesIn(Catalog catalog) {
+        Member member = catalog.members().get(descriptor.name());
+        return directories == null
+                || (member != null && member.resolveDirectories().entrySet().containsAll(directories.entrySet()));
     }
 }

@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
-import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.runtime.Tasks;
 
@@ -17,14 +16,14 @@ public final class HeartbeatSender {
     private static final Duration MAX_STALL = Duration.ofMinutes(2);
 
     private final NodeContext node;
-    private final FeatureLevels featureLevels;
+    private final NodeRegistrar registrar;
     private final Supplier<Optional<Heartbeat>> heartbeats;
     private volatile long deliveryNanoTime;
 
     /** {@code heartbeats} must not block. While it returns nothing, the leader treats this node as down. */
-    public HeartbeatSender(NodeContext node, FeatureLevels featureLevels, Supplier<Optional<Heartbeat>> heartbeats) {
+    public HeartbeatSender(NodeContext node, NodeRegistrar registrar, Supplier<Optional<Heartbeat>> heartbeats) {
         this.node = node;
-        this.featureLevels = featureLevels;
+        this.registrar = registrar;
         this.heartbeats = () -> heartbeats
                 .get()
                 .map(heartbeat -> node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
@@ -54,15 +53,7 @@ public final class HeartbeatSender {
     private void sendHeartbeat(Heartbeat heartbeat) {
         node.catalogClient().sendHeartbeat(heartbeat);
         deliveryNanoTime = node.scheduler().getNanoTime();
-        boolean statesDirectories = node.getCatalog().resolveFeatureLevel() >= FeatureLevels.LEVEL_2
-                && !node.directories().isEmpty();
-        node.catalogClient()
-                .registerNode(new Registration(
-                        node.self(),
-                        node.getTaskSlotCount(),
-                        node.settings().maxSubtreeBytes(),
-                        featureLevels,
-                        statesDirectories ? node.directories() : null));
+        registrar.registerNode();
     }
 
     private Heartbeat answerPoll(String leaderAddress) {

@@ -33,6 +33,7 @@ import org.gngtree.cluster.membership.CatalogGossip;
 import org.gngtree.cluster.membership.ClusterAdoption;
 import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.NodeRegistrar;
 import org.gngtree.cluster.membership.QuorumRead;
 import org.gngtree.cluster.migration.ShardConversions;
 import org.gngtree.cluster.migration.ShardConverter;
@@ -81,8 +82,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterNode {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 
-    private final FeatureLevels featureLevels;
     private final NodeContext node;
+    private final NodeRegistrar registrar;
     private final BlobStore store;
     private final DiskProbe diskProbe;
     private final ReplicaReconciler reconciler;
@@ -123,10 +124,11 @@ public final class ClusterNode {
             NodeRuntime runtime,
             @Nullable ReplicatedLog log,
             FeatureLevels featureLevels) {
-        this.featureLevels = featureLevels;
         node = NodeContext.create(self, settings, runtime);
+        registrar = new NodeRegistrar(node, featureLevels);
         MonitoredDisk disk = new MonitoredDisk(runtime.disk());
         store = new BlobStore(self.name(), disk, runtime.scheduler(), settings.maxSubtreeBytes());
+        store.setWriteBarrier(registrar::registerDirectories);
         BlobTransfer transfer = new BlobTransfer(node, store);
         BlobReplicator replicator = new BlobReplicator(node, transfer);
         ManifestCache manifests = new ManifestCache(node, store, transfer);
@@ -252,7 +254,7 @@ public final class ClusterNode {
             // A worker with a hung or unreadable disk counts as down: builds avoid it, and its replicas are recreated.
             new HeartbeatSender(
                             node,
-                            featureLevels,
+                            registrar,
                             () -> diskProbe.isUnusable() ? Optional.empty() : Optional.of(reconciler.getReport()))
                     .start();
             new CatalogGossip(node).start();

@@ -55,6 +55,7 @@ public final class BlobStore {
     private final Set<String> archivedNames = new ConcurrentSkipListSet<>();
     private final Map<String, FileImage> imagesByName = new ConcurrentHashMap<>();
     private final Set<String> cachedNames = ConcurrentHashMap.newKeySet();
+    private volatile Runnable writeBarrier = () -> {};
 
     /** Creates a store that refuses writes which would leave less than {@code reservedBytes} of free space. */
     public BlobStore(String nodeName, MonitoredDisk disk, Scheduler scheduler, long reservedBytes) {
@@ -89,6 +90,11 @@ public final class BlobStore {
             disk.syncDirectory();
             return true;
         });
+    }
+
+    /** Has {@code barrier}, which may block or throw, run before the creation of each file except those of the {@link DiskProbe}. */
+    public void setWriteBarrier(Runnable barrier) {
+        writeBarrier = barrier;
     }
 
     public TentativeEdits getTentativeEdits() {
@@ -360,6 +366,7 @@ public final class BlobStore {
 
     /** Like {@link #createTemporaryFile(long)}, and writes through the page cache if {@code isCached}. */
     public TemporaryFile createTemporaryFile(long expectedBytes, boolean isCached) {
+        writeBarrier.run();
         return createFile(UnaryOperator.identity(), expectedBytes, isCached, new TemporaryFile.WriteListener() {
             @Override
             public void recordFailure(long acceptedBytes, IOException error) {

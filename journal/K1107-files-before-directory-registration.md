@@ -1,0 +1,27 @@
+# K1107: a worker stored rows in a directory that the catalog did not know
+
+**Found by** CI, where `ErasureLimitsIT` failed once after it had passed in every local run. **Fixed.**
+
+**Symptom.** The test imported a row right after the start of a new cluster, and killed a worker. That worker came back with another directory, and `erasure-status` never named the first one, which still had the row.
+
+**Cause.** A worker registered its directories only after a heartbeat. In a new cluster it took two, a second apart, because the first registration precedes the feature level. It accepted files meanwhile.
+[K607's entry](K607-erasure-limits.md) listed the gap as a limit of a few milliseconds. In CI the election, the import and the kill took less than two seconds.
+
+**Wrong guess.** The test's waits take about 60 of their 120 s, so a slow machine was the first suspect. The machine had been fast: the node logs show the next worker process 2.5 s after the election.
+With the heartbeat interval of workers patched to 4 s, the test failed with CI's message, and with the fix it passed.
+
+| Option | Verdict |
+|---|---|
+| The test waits for the registration | Hides a false confirmation, which a slow or failing leader can cause in any cluster |
+| The second registration follows the first at once | Shortens the gap, and leaves it |
+| A worker is not ready until it is registered | The leader's repairs and the worker's own fetches do not ask for that |
+| It refuses files until then | An import right after the start fails |
+| **The store registers the directories before it creates a file** | One rule for every writer |
+
+**Fix.** `BlobStore` runs `NodeRegistrar.registerDirectories` before it creates a file. That is a lookup in the worker's replica of the catalog, unless a directory is missing there.
+
+**Cost.** A worker that starts with a new directory while there is no leader stores nothing, and its first query of a version waits up to 8 s for the attempt to store the manifest (by reading).
+
+**Limit.** A worker that has not yet learned of `finalize-upgrade` still acts as at feature level 1.
+
+**Tests.** `OmittedDirectoryTest`: `erasureWaitsForADirectoryThatGetsRowsRightAfterTheStart` and `…RightAfterTheFirstRegistration`. Without the fix, both confirm the erasure. `ErasureLimitsIT` is unchanged.
