@@ -5,7 +5,7 @@
 **Symptom.** The test imported a row right after the start of a new cluster, and killed a worker. That worker came back with another directory, and `erasure-status` never named the first one, which still had the row.
 
 **Cause.** A worker registered its directories only after a heartbeat. In a new cluster it took two, a second apart, because the first registration precedes the feature level. It accepted files meanwhile.
-[K607's entry](K607-erasure-limits.md) listed the gap as a limit of a few milliseconds. In CI the election, the import and the kill took less than two seconds.
+[K607's entry](K607-erasure-limits.md) had accepted that gap as a limit. In CI the election, the import and the kill took less than two seconds.
 
 **Wrong guess.** The test's waits take about 60 of their 120 s, so a slow machine was the first suspect. The machine had been fast: the node logs show the next worker process 2.5 s after the election.
 With the heartbeat interval of workers patched to 4 s, the test failed with CI's message, and with the fix it passed.

@@ -22,7 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OmittedDirectoryTest {
     private static final String WORKER = "worker-0";
     private static final Duration COLLECTION_TIME = Duration.ofMinutes(3);
-    private static final Duration REGISTRATION_DELAY = Duration.ofSeconds(3);
+    private static final Duration REGISTRATION_DELAY = Duration.ofSeconds(8);
 
     private final Map<String, List<String>> directoryIds = new HashMap<>(Map.of(WORKER, List.of("a", "b")));
     private FeatureLevels featureLevels = FeatureLevels.SUPPORTED;
@@ -80,7 +80,7 @@ class OmittedDirectoryTest {
     void erasureWaitsForADirectoryThatGetsRowsRightAfterTheStart() {
         scenario.scripted.runUnchecked(() -> {
             Runnable endDelay = delayRegistrations();
-            startWorker("a", "b", "c");
+            restartWorker("a", "b", "c");
             storeRowsAndOmitDirectory(endDelay, "c");
         });
     }
@@ -130,15 +130,11 @@ class OmittedDirectoryTest {
     }
 
     private void restartWorker(String... ids) {
-        startWorker(ids);
-        scenario.scripted.convergence.awaitNodes();
-    }
-
-    private void startWorker(String... ids) {
         SimulatedNode worker = scenario.cluster.getNode(WORKER);
         worker.getMachine().killProcess();
         directoryIds.put(WORKER, List.of(ids));
         scenario.cluster.startNode(worker);
+        scenario.scripted.convergence.awaitNodes();
     }
 
     private void removeDirectory(String id, String key) {
