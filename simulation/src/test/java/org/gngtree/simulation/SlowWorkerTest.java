@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildState;
@@ -19,6 +20,7 @@ import org.gngtree.simulation.runtime.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One worker sends its heartbeats, but its disk or its link is hundreds of times slower than those of the others. */
 class SlowWorkerTest {
@@ -88,6 +90,23 @@ class SlowWorkerTest {
 
     @Test
     void overdueSearchesRevealASlowDiskWithoutABuild() {
+        requireNoSearchOnSlowWorker((_, _) -> {});
+    }
+
+    /** K1120. The disk counts as hung after 30 s, and the worker as down 5 s later. The delay decides whether a probe runs in between. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 15})
+    void slowWorkerStaysAvoidedAfterItsDiskHasHung(int delaySeconds) {
+        requireNoSearchOnSlowWorker((scripted, machine) -> {
+            scripted.client.sleep(Duration.ofSeconds(delaySeconds));
+            Runnable resumeDisk = machine.hangDisk();
+            scripted.client.sleep(Duration.ofSeconds(50));
+            resumeDisk.run();
+        });
+    }
+
+    /** {@code fault} runs after the searches that reveal the slow worker. */
+    private static void requireNoSearchOnSlowWorker(BiConsumer<ScriptedCluster, Machine> fault) {
         RowFileScenario scenario = new RowFileScenario();
         ScriptedCluster scripted = scenario.scripted;
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
@@ -101,6 +120,7 @@ class SlowWorkerTest {
                     .limit(10)
                     .toList()
                     .forEach(CompletableFuture::join);
+            fault.accept(scripted, worker.getMachine());
             scripted.client.sleep(Duration.ofMinutes(1));
             searchCount.set(0);
 

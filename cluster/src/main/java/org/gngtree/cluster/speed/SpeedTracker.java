@@ -38,6 +38,10 @@ public final class SpeedTracker {
     private final Runnable markListener;
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private final Set<String> startingNodes = new TreeSet<>();
+
+    /** The slow workers that shed searches when they went down, and have not been probed since. A slow disk can stop the heartbeats. */
+    private final Set<String> timedOutSlowWorkers = new TreeSet<>();
+
     private final SearchShedding shedding;
     private boolean isProbing;
     private long removalNanoTime;
@@ -63,6 +67,9 @@ public final class SpeedTracker {
             startingNodes.remove(report.sender());
         }
         startingNodes.retainAll(catalog.members().keySet());
+        shedding.getShedQuarterCounts().keySet().stream()
+                .filter(name -> timedOutNodes.contains(name) && detector.hasFailedProbe(name))
+                .forEach(timedOutSlowWorkers::add);
         long nanoTime = scheduler.getNanoTime();
         if (Boolean.TRUE.equals(report.isRefusingQueries())) {
             refusalNanoTime = nanoTime;
@@ -83,8 +90,12 @@ public final class SpeedTracker {
         if (shedding.hasPeriodElapsed(reportInterval, nanoTime)) {
             endSheddingPeriod(catalog, timedOutNodes, slowNodes, nanoTime);
         }
+        if (!isProbing && !report.isStarting() && timedOutSlowWorkers.remove(report.sender())) {
+            startProbe(report.sender(), catalog, /* hasLateSearches= */ true);
+        }
         if (!isProbing) {
-            detector.selectProbeTarget(nanoTime).ifPresent(target -> startProbe(target, catalog));
+            detector.selectProbeTarget(nanoTime)
+                    .ifPresent(target -> startProbe(target, catalog, /* hasLateSearches= */ false));
         }
         return slowNodes;
     }
@@ -144,12 +155,12 @@ public final class SpeedTracker {
                 .map(name -> "waiting for " + name + ", which is slower than the other workers");
     }
 
-    /** Two random workers take part, so that a slow one among them spoils only one probe. */
-    private void startProbe(String target, Catalog catalog) {
+    /** Two random workers take part, so that a slow one among them spoils only one probe. With {@code hasLateSearches}, a slow {@code target} sheds its searches without a further report. */
+    private void startProbe(String target, Catalog catalog, boolean hasLateSearches) {
         List<String> workers = new ArrayList<>(catalog.listAcceptingWorkers());
         workers.removeIf(name -> name.equals(target) || startingNodes.contains(name) || detector.hasFailedProbe(name));
         if (workers.size() < 2) {
-            recordProbe(target, false);
+            recordProbe(target, false, hasLateSearches);
             return;
         }
         Collections.shuffle(workers, new Random(scheduler.getRandomLong()));
@@ -162,7 +173,7 @@ public final class SpeedTracker {
             } catch (ApiException error) {
                 LOG.debug("Probing {} failed: {}", target, error.getMessage());
             } finally {
-                recordProbe(target, isSlow);
+                recordProbe(target, isSlow, hasLateSearches);
             }
             if (isSlow && !request.wasSlow()) {
                 markListener.run();
@@ -170,7 +181,7 @@ public final class SpeedTracker {
         });
     }
 
-    private synchronized void recordProbe(String target, boolean isSlow) {
+    private synchronized void recordProbe(String target, boolean isSlow, boolean hasLateSearches) {
         if (isSlow && !detector.hasFailedProbe(target)) {
             LOG.warn(
                     "{} is slow: its disk or network has under 1/{} of the throughput of another worker",
@@ -180,6 +191,9 @@ public final class SpeedTracker {
             LOG.info("{} no longer counts as slow", target);
         }
         detector.recordProbe(target, isSlow, scheduler.getNanoTime());
+        if (isSlow && hasLateSearches) {
+            shedding.addReport(Set.of(target));
+        }
         isProbing = false;
     }
 }

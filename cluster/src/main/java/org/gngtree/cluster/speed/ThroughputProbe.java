@@ -92,7 +92,10 @@ public final class ThroughputProbe {
         // Busy processors and links lengthen both round trips, which hides a slow disk.
         long maxDiskNanos = Math.max(thresholds.factor * referenceDiskNanos, thresholds.minDiskDuration.toNanos());
         if (!exceedsLimits(transfer, timeout.minus(tasks.getElapsed(startNanoTime)), maxDiskNanos)) {
-            return false;
+            // A worker whose disk hangs is unreachable for the transfer at once, which is no recovery.
+            return request.wasSlow
+                    && transfer.isCompletedExceptionally()
+                    && Rpc.isUnreachable(Tasks.toApiException(transfer.exceptionNow()));
         }
         boolean isTransferDone = transfer.isDone();
         Usage usage = measureUsageSince(request.target, startUsage);
