@@ -8,7 +8,7 @@
 one, three and one holder in three such nights. A replaced holder builds no shard, so after the second of them 27 workers served all rows, and 25 once two were dead.
 Most of them were then at the limit of their indexes' memory. The next night also had to refill the three, and moved 22% of the rows instead of 13%. It had 118 full collections instead of none.
 
-**Fix.** A node tells the leader while it refuses single queries. Until 10 s after the last such report, no holder is replaced for its backlog. Silent and down holders are replaced as before. The report needs feature level 2.
+**Fix.** A node tells the leader while it refuses single queries. Until 10 s after the last such report, no holder is replaced for its backlog. Down holders are replaced as before. The report needs feature level 2.
 
 | Option | Why not |
 |---|---|
@@ -23,5 +23,18 @@ Most of them were then at the limit of their indexes' memory. The next night als
 
 **Test.** `BacklogReplacementTest.holderKeepsItsRowFilesInAnOverload`, which failed without the fix.
 
-**What remains.** With the fix, that test still fails on seeds 3 and 7 of 10. On seed 3 a caller had waited 16 s for the holder, which was replaced as silent; seed 7 was not examined. The five-fold slowdown of the test exceeds what an overload causes,
-and the two real nights replaced none. A version that withheld the reports of waits passed all ten seeds, and failed without the fix. An independent model reviewer judged it weaker, so it was not kept.
+## Silent holders
+
+With that fix, the test still failed on seeds 3 and 7 of 10. On both, one caller had waited 16 s for the holder, which was replaced as silent. The limit of a wait follows the median holder's pass,
+so it ignored the floor as the backlog had.
+
+**Fix.** In an overload the tolerance for a wait is three times as long, which is what the floor can cost a holder. Failed calls and down holders are judged as before.
+
+| Option | Why not |
+|---|---|
+| Replace no silent holder in an overload | One that hangs but sends heartbeats would stop the build for as long as the overload lasts |
+| Withhold the reports of waits in the test | It passed all ten seeds, but an independent model reviewer judged it weaker |
+
+**Cost.** In an overload, a holder that hangs but sends heartbeats is replaced after 64 s instead of 28 with 5M rows (calculated). Nothing changes outside an overload. This was not measured on separate machines, where the two overloaded nights had replaced no holder.
+
+**Tests.** The unchanged test passes on seeds 1 to 10. `ReplacementPolicyTest.overloadTriplesTheToleranceForASilentHolder` has the limit.

@@ -30,6 +30,9 @@ final class ReplacementPolicy {
     /** A healthy holder can cause a delay of this multiple of the median holder's pass, or of the usual wait. */
     private static final int TOLERANCE_FACTOR = 4;
 
+    /** In an overload, a holder with many searches builds at a third of its speed. See journal/build-floor.md. */
+    private static final int OVERLOAD_SLOWDOWN = 3;
+
     /** The usual wait is the one that a quarter of the holders have exceeded. A delay that they share has a cause that a scan would worsen. */
     private static final int HOLDERS_PER_OUTLIER = 4;
 
@@ -154,7 +157,8 @@ final class ReplacementPolicy {
     }
 
     /** Returns those of {@code holders} for which callers have waited too long. {@code isSlow} tells the leader's slow marks. */
-    synchronized Set<String> listLateHolders(Set<String> holders, Predicate<String> isSlow, long nanoTime) {
+    synchronized Set<String> listLateHolders(
+            Set<String> holders, Predicate<String> isSlow, boolean isOverloaded, long nanoTime) {
         waitsByHolderAndSender.values().forEach(waits -> waits.values().removeIf(wait -> wait.hasExpired(nanoTime)));
         waitsByHolderAndSender.values().removeIf(Map::isEmpty);
         waitsByHolderAndSender.keySet().retainAll(holders);
@@ -166,14 +170,14 @@ final class ReplacementPolicy {
                 .orElse(0L);
         Set<String> selected = new TreeSet<>();
         waitsByHolderAndSender.forEach((holder, waits) -> {
-            if (isLate(waits.values(), isSlow.test(holder), usualNanos)) {
+            if (isLate(waits.values(), isSlow.test(holder), isOverloaded, usualNanos)) {
                 selected.add(holder);
             }
         });
         return selected;
     }
 
-    private boolean isLate(Collection<ReportedWait> waits, boolean isSlow, long usualNanos) {
+    private boolean isLate(Collection<ReportedWait> waits, boolean isSlow, boolean isOverloaded, long usualNanos) {
         List<Long> delays = waits.stream()
                 .map(ReportedWait::delayNanos)
                 .sorted(Comparator.reverseOrder())
@@ -182,12 +186,13 @@ final class ReplacementPolicy {
         // connection timeout.
         long confirmedNanos =
                 isSlow ? delays.getFirst() : Math.max(delays.getFirst() / 2, delays.size() > 1 ? delays.get(1) : 0);
+        boolean hasFailed = waits.stream().anyMatch(ReportedWait::hasFailed);
+        int slowdown = isOverloaded && !hasFailed ? OVERLOAD_SLOWDOWN : 1;
         double limitNanos = Math.max(
-                computeCostNanos() + computeToleranceNanos(0, isSlow ? Duration.ZERO : MIN_DELAY),
+                computeCostNanos() + slowdown * computeToleranceNanos(0, isSlow ? Duration.ZERO : MIN_DELAY),
                 (double) TOLERANCE_FACTOR * usualNanos);
         return confirmedNanos > limitNanos
-                || (waits.stream().anyMatch(ReportedWait::hasFailed)
-                        && confirmedNanos > computeCostNanos() + MAX_USUAL_FAILURE.toNanos());
+                || (hasFailed && confirmedNanos > computeCostNanos() + MAX_USUAL_FAILURE.toNanos());
     }
 
     /** Returns the delay that chance can cause. */

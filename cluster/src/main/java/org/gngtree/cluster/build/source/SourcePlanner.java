@@ -161,13 +161,16 @@ public final class SourcePlanner {
         Set<String> suspects = new TreeSet<>(suspectedHolders);
         suspectedHolders.removeAll(suspects);
         Set<String> holders = listHolders(current, usedShards);
+        boolean isOverloaded = leadership.getSpeedTracker().isOverloaded();
         Set<String> lateHolders = policy.listLateHolders(
-                holders, node.catalogClient()::isSlow, node.scheduler().getNanoTime());
+                holders,
+                node.catalogClient()::isSlow,
+                isOverloaded,
+                node.scheduler().getNanoTime());
         Set<Integer> lostShards = new TreeSet<>();
         // In an overload the slowest holders are those with the most searches, and the next version would lack their
         // capacity. See journal/K1093-replacements-in-an-overload.md.
-        Set<String> backlogged =
-                leadership.getSpeedTracker().isOverloaded() ? Set.of() : policy.listBackloggedHolders(holders);
+        Set<String> backlogged = isOverloaded ? Set.of() : policy.listBackloggedHolders(holders);
         if (lateHolders.isEmpty()
                 && backlogged.isEmpty()
                 && usedShards.stream().noneMatch(unreadableShards::contains)) {

@@ -21,11 +21,28 @@ class ReplacementPolicyTest {
 
     private final ReplacementPolicy policy = new ReplacementPolicy(Duration.ofSeconds(20));
     private final Set<String> slowHolders = new HashSet<>();
+    private boolean isOverloaded;
 
     @Test
     void stragglersAreReplacedOnceTwoCallersHaveWaitedLongerThanAScan() {
         assertThat(reportWaits(27, 5, 2, false)).isEmpty();
         assertThat(reportWaits(29, 5, 2, false)).hasSize(5);
+    }
+
+    /** K1093. */
+    @Test
+    void overloadTriplesTheToleranceForASilentHolder() {
+        isOverloaded = true;
+
+        assertThat(reportWaits(43, 1, 2, false)).isEmpty();
+        assertThat(reportWaits(45, 1, 2, false)).containsExactly("worker-0");
+    }
+
+    @Test
+    void overloadDoesNotExcuseFailedCalls() {
+        isOverloaded = true;
+
+        assertThat(reportWaits(29, 1, 2, true)).containsExactly("worker-0");
     }
 
     @Test
@@ -133,7 +150,7 @@ class ReplacementPolicyTest {
         reportWaits(25, 1, 2, false);
         slowHolders.add("worker-0");
 
-        assertThat(policy.listLateHolders(HOLDERS, slowHolders::contains, toNanos(40)))
+        assertThat(policy.listLateHolders(HOLDERS, slowHolders::contains, isOverloaded, toNanos(40)))
                 .isEmpty();
     }
 
@@ -161,7 +178,7 @@ class ReplacementPolicyTest {
         for (int caller = 0; caller < callerCount; caller++) {
             policy.addWaits("caller-" + caller, waits, toNanos(seconds));
         }
-        return policy.listLateHolders(HOLDERS, slowHolders::contains, toNanos(seconds));
+        return policy.listLateHolders(HOLDERS, slowHolders::contains, isOverloaded, toNanos(seconds));
     }
 
     private static long toNanos(int seconds) {
