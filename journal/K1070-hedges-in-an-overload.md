@@ -13,7 +13,7 @@ small measurements. A progress check that failed earlier is repeated first. Erro
 the delays that follow the median still time the progress checks.
 
 Meanwhile a call also counts as overdue, for the leader's probes and shedding, only after a failed progress check. The check came later than the report, so a worker with a mere queue shed its shards.
-Applying that outside an overload too was a mistake: a worker with a slow disk confirms its progress, and `SlowWorkerTest.overdueSearchesRevealASlowDiskWithoutABuild` failed. That test also fails on seed 2 without the rule, which is not explained.
+Applying that outside an overload too was a mistake: a worker with a slow disk confirms its progress, and `SlowWorkerTest.overdueSearchesRevealASlowDiskWithoutABuild` failed. Its failure on seed 2 had [another cause](K1120-slow-mark-lost-in-a-hang.md).
 
 | `QueryOverloadTest`, simulated | Seeds | Hedges | Answers of 3,000 |
 |---|--:|---|---|
@@ -38,3 +38,7 @@ were unchanged,** so hedges of paused workers are not the only cause of the load
 **What remains.** A refused search still goes to substitutes. A worker that the leader marks as slow has all its running calls hedged at once, and a pause of 3 s can cause that mark.
 
 **Tests.** `OverloadHedgeTest.shortPausesOfWorkersCauseNoHedge` fails without the first rule. `QueryOverloadTest` failed on its default seed with the first rule alone, at 1.31 times the usual calls per answer.
+`ScatterTest.refusedCallReachesNoStandbyInAnOverload` is expected to fail, and covers the refused searches but not the slow marks.
+
+Two simulated tests were not kept. With the preloading stopped, 30 workers loaded 10 and 17 indexes in 10 s of overload, but 11 and 13 at a normal load, for the hedges of the simulation's random stalls (two seeds).
+Pauses of 3 s in the flood of `OverloadHedgeTest` caused no slow mark and no standby search (one seed).

@@ -25,6 +25,7 @@
 **Limits.** Only directories that a worker has registered at level 2 are known, and a restore returns to the backup's list. A worker [registers a directory before it writes there](K1107-files-before-directory-registration.md).
 
 **Tests.** `OmittedDirectoryTest`, and `ErasureLimitsIT.noOmittedDirectoryHasTheRow` on real processes. `erasureWaitsAtFeatureLevel1` is expected to fail.
+If `ErasureMonitor` ignores the omitted directories, both level-2 cases of `OmittedDirectoryTest` fail, with 0 pending rows instead of 50.
 
 ## File names in the Raft log: an attempt
 

@@ -13,7 +13,8 @@ before exports had relieved the holder. A call counted as late even while it del
 plus the scan instead of 8 s plus the scan: 28 s instead of 18 with 5M rows (calculated). A machine whose pass takes 2.5 times the median and 8 s more is still replaced, with or without a fault.
 
 **At 300 workers,** a first version without those 8 s [still scanned](holder-replacement.md#measurements) in three of four nights, for one to three holders that were really slow.
-So did two nights on 30 workers with 10M rows each, where the 8 s are no obstacle. That part is open, and has no test, since the simulation cannot tell such a machine from the slow worker of [K750](K750-slow-workers.md).
+So did two nights on 30 workers with 10M rows each, where the 8 s are no obstacle. That part is open. The simulation cannot tell such a machine from the slow worker of [K750](K750-slow-workers.md), so the test bounds the work instead of the decision:
+`BacklogReplacementTest.oneSlowHolderMakesAtMostHalfOfTheWorkersScan` is expected to fail, since all 12 workers scan for one holder (ten of ten seeds).
 
 **Tests.** `RebuildWorkTest.rebuildsWithoutAFaultReplaceNoRowFile`, unchanged, which failed on twelve of twelve seeds. `ReplacementPolicyTest` has the rule, and `SuccessiveLossesTest` the backlog.
 

@@ -11,6 +11,7 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A holder becomes slow after the pass, but keeps delivering rows. The scan that replaces its row files must take over its work. */
 class BacklogReplacementTest implements ClusterListener {
@@ -38,6 +39,21 @@ class BacklogReplacementTest implements ClusterListener {
                     .as("pages from %s, against one for each of its shards", SLOW_WORKER)
                     .isLessThan(scenario.getVersion().shardCount() / 12);
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K753: every worker scans its chunks to replace the row files of one slow holder",
+            withExceptions = AssertionError.class)
+    void oneSlowHolderMakesAtMostHalfOfTheWorkersScan() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            cluster.addListener(this);
+            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+        });
+
+        assertThat(scenario.getCallCount("build.start-scan"))
+                .as("workers that scan")
+                .isLessThanOrEqualTo(6);
     }
 
     /** K1093. */

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Item i has replicas on nodes i, i + 1 and i + 2, modulo 5. A reply lists the items that it covers. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -227,6 +228,32 @@ class ScatterTest {
         assertThat(scatter.repeatRefusedCalls().collectReplies(List.of(0, 1, 2)))
                 .containsExactlyInAnyOrder(List.of(0), List.of(1), List.of(2));
         assertThat(calls).containsExactlyInAnyOrder("d[2]", "a[0, 1]", "b[0]", "c[1]", "a[1]");
+    }
+
+    /** A standby has to load the index, and has no more capacity than the serving replica, which accepts the repetition. */
+    @Test
+    @ExpectedToFail(
+            value = "K1070: a search that is refused in an overload goes to a standby replica",
+            withExceptions = AssertionError.class)
+    void refusedCallReachesNoStandbyInAnOverload() {
+        List<String> calledNodes = new ArrayList<>();
+        Scatter<Integer, String> scatter = new Scatter<>(
+                (node, _) -> {
+                    calledNodes.add(node);
+                    return calledNodes.size() == 1
+                            ? CompletableFuture.failedFuture(new ApiException(ErrorCode.OVERLOADED, "refused"))
+                            : CompletableFuture.completedFuture(node);
+                },
+                scheduler,
+                HedgePolicy.BUILD,
+                _ -> List.of("serving", "standby"));
+
+        new WorkerLatencies(scheduler, WorkerLatencies.BASE_HEDGE)
+                .detectOverloadWith(() -> true)
+                .limitExtraCalls(scatter)
+                .collectReplies(List.of(0));
+
+        assertThat(calledNodes).containsExactly("serving", "serving");
     }
 
     @Test
