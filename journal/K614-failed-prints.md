@@ -21,4 +21,4 @@ The answers do not come at an even rate: most prints ended in the last 30 s of t
 **Measured.** With the final rule none of the 60 prints failed, in one run of 185 s.
 
 **Candidate lists.** An independent model tester (clients) found that the rule covered only the path of batches: 7 of 20 lists failed after 62 to 85 s beside 40 prints that were sent as batches and all answered.
-The nodes refuse a list's vectors as batches, so both clients now retry a refused list as long. `GngTreeClientTest.refusedCandidateListIsRetriedBeyondTheRetryTimeout` fails without that, and the Python test has a case for it. [K1053](K1053-lists-time-out-in-a-backlog.md) remains.
+The nodes refuse a list's vectors as batches, so both clients now retry a refused list as long. `GngTreeClientTest.refusedCandidateListIsRetriedBeyondTheRetryTimeout` fails without that, and so does the Python test's case for lists, which then gives up after 60 s instead of 300. [K1053](K1053-lists-time-out-in-a-backlog.md) remains.

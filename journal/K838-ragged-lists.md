@@ -24,3 +24,4 @@ Readers compare each table with them, which also covers the files of one command
 **Limit.** Stored rows do not show their lengths. At level 1 only the files of one command are compared, and the first import after `finalize-upgrade` is not compared with earlier ones.
 
 **Tests.** A case in `text-cases.jsonl`, `FileComparisonIT.fileWithOtherListLengthsIsRefused`, `ColumnLengthTest` and `test_list_columns_keep_their_lengths`. `otherLengthsAreRefusedAtFeatureLevel1` is expected to fail.
+With the comparisons in `RecordReader` and `DatasetSchema` disabled, all four fail. The Python test then stops at the import, so its check of a query was not seen to fail.
