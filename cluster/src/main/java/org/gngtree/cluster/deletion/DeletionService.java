@@ -115,6 +115,7 @@ public final class DeletionService {
             unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
             unexaminedRowCount = unexamined.countDeletedRows(key);
             revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();
+            recovery.recordErasedRows(chunks, lostSections, applies, key);
             recovery.commitDecision(
                     catalog,
                     lostSections,

@@ -33,8 +33,10 @@ import org.gngtree.cluster.column.DatasetColumns;
 import org.gngtree.cluster.column.LostAttributes;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
+import org.gngtree.cluster.erasure.ChunkRecovery;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanedEdits;
 import org.gngtree.core.attributes.AttributeColumn;
@@ -272,6 +274,40 @@ record EditRecovery(
                 .edits()
                 .findEdit(revision)
                 .map(edit -> BlobNames.getOwnerId(edit.fileName()));
+    }
+
+    /**
+     * Commits an edit without ids that counts the rows which the edits in {@code sections} have erased or rewritten before the recovery, and which
+     * no repetition counts. They are thus pending until every node has confirmed their erasure. See journal/K1140-restore-forgets-erasure.md.
+     */
+    void recordErasedRows(ChunkRecovery chunks, List<EditSection> sections, boolean applies, String key) {
+        Catalog latest = node.catalogClient().readLatest();
+        Dataset current = latest.requireDataset(dataset);
+        IdSet ids;
+        if (applies) {
+            ids = IdSet.uniteSets(
+                            sections.stream().map(EditSection::findValuelessIds).toList())
+                    .selectChunks(SnapshotChunks.selectRetained(current).listChunks())
+                    .subtractSet(EditFile.uniteDeletedIds(sections));
+        } else {
+            IdSet editedIds =
+                    IdSet.uniteSets(sections.stream().map(EditSection::ids).toList());
+            ids = editedIds.subtractSet(chunks.selectUnchangedIds(latest, current, editedIds));
+        }
+        long rowCount = ids.isEmpty()
+                ? 0
+                : ids.subtractSet(committer.edits.loadReadableIds(
+                                current.input().edits().edits()))
+                        .countIds();
+        if (rowCount > 0) {
+            committer.commitEdit(
+                    dataset,
+                    qualifyKey("erased-rows", key),
+                    request,
+                    catalog -> isDecided(catalog.requireDataset(dataset).input().edits())
+                            ? EditCommitter.Plan.NONE
+                            : EditCommitter.Plan.NONE.withUnlistedRows(rowCount));
+        }
     }
 
     /** Records the decision, which covers the corrections among {@code lostSections} in whatever file they appear later. Below feature level 2 it covers all owner ids up to the highest of {@link #ownerIds}. */

@@ -28,11 +28,10 @@ import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
-import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
-import org.gngtree.cluster.erasure.ChunkSuccessors.Gap;
 import org.gngtree.cluster.erasure.ChunkSuccessors.Range;
+import org.gngtree.cluster.erasure.GapFinder.Gap;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.orphan.OrphanedEdits;
@@ -59,7 +58,11 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
      */
     public Optional<ApiException> recoverChunks(String name, Set<String> staleChunks, boolean acceptsMissingRows) {
         Catalog initial = node.catalogClient().readLatest();
-        Set<String> absentChunks = listAbsentChunks(initial, initial.requireDataset(name));
+        Set<String> absentChunks = listAbsentChunks(
+                initial,
+                initial.requireDataset(name).input().files().stream()
+                        .flatMap(file -> file.chunks().stream())
+                        .toList());
         for (int failureCount = 0; failureCount < MAX_FAILURE_COUNT; ) {
             Catalog catalog = node.catalogClient().readLatest();
             Dataset dataset = catalog.requireDataset(name);
@@ -69,7 +72,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 return Optional.empty();
             }
             List<EditSection> sections = loadSections(orphaned);
-            IdSet deletedIds = loadDeletedIds(sections, dataset);
+            GapFinder gapFinder = new GapFinder(edits, dataset, successors, sections);
             Map<String, IdSet> valuelessIdsByName = new HashMap<>();
             Set<Chunk> foldedChunks = new LinkedHashSet<>();
             Map<Chunk, List<Gap>> gapsByChunk = new LinkedHashMap<>();
@@ -89,9 +92,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                         }
                         if (isStale || !ranges.isEmpty() || absentChunks.contains(chunk.blobName())) {
                             gapsByChunk.put(
-                                    chunk,
-                                    ChunkSuccessors.listGaps(
-                                            chunk, successors.selectCurrentRanges(chunk, sections), deletedIds));
+                                    chunk, gapFinder.listGaps(chunk, successors.selectCurrentRanges(chunk, sections)));
                         }
                     });
             gapsByChunk.values().removeIf(List::isEmpty);
@@ -124,7 +125,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                         return fillGaps(
                                 catalog,
                                 createTask(chunk, successors.findSources(ranges)),
-                                ChunkSuccessors.listGaps(chunk, ranges, deletedIds));
+                                gapFinder.listGaps(chunk, ranges));
                     })
                     .toList();
             if (tasks.isEmpty()) {
@@ -195,12 +196,24 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
     /** The rows of intact chunks can be deleted. The {@code lostChunks} must be replaced instead, or a late copy would restore their old values. */
     public record StaleRows(IdSet ids, Set<String> lostChunks) {}
 
-    /** Returns the names of the chunks that a lost history may have erased. Below feature level 2, only reading them rules that out. */
-    private Set<String> listAbsentChunks(Catalog catalog, Dataset dataset) {
-        List<Chunk> chunks = dataset.input().files().stream()
-                .filter(_ -> !catalog.findHistoryId().isEmpty())
-                .flatMap(file -> file.chunks().stream())
+    /** Returns those of {@code ids} that a chunk of {@code dataset} spans whose files predate the recovery and still exist. */
+    public IdSet selectUnchangedIds(Catalog catalog, Dataset dataset, IdSet ids) {
+        List<Chunk> chunks = SnapshotChunks.selectRetained(dataset).listChunks().stream()
+                .filter(chunk -> BlobNames.getOwnerId(chunk.blobName())
+                                <= catalog.findEpoch().computeIdFloor()
+                        && ids.intersectsRange(chunk.firstId(), chunk.getLastId()))
                 .toList();
+        Set<String> absentChunks = listAbsentChunks(catalog, chunks);
+        return ids.selectChunks(chunks.stream()
+                .filter(chunk -> !absentChunks.contains(chunk.blobName()))
+                .toList());
+    }
+
+    /** Returns the names of those of {@code chunks} that a lost history may have erased. Below feature level 2, only reading them rules that out. */
+    private Set<String> listAbsentChunks(Catalog catalog, List<Chunk> chunks) {
+        if (catalog.findHistoryId().isEmpty()) {
+            return Set.of();
+        }
         if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2) {
             return selectLostChunks(chunks).stream().map(Chunk::blobName).collect(Collectors.toSet());
         }
@@ -261,11 +274,11 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
     Stream<ChunkReplacer.Task> planTasks(Catalog catalog, Dataset dataset, List<Chunk> lostChunks) {
         OrphanedEdits orphaned = new OrphanedEdits(node, orphans, catalog, dataset);
         List<EditSection> sections = loadSections(orphaned);
-        IdSet deletedIds = loadDeletedIds(sections, dataset);
         ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
+        GapFinder gapFinder = new GapFinder(edits, dataset, successors, sections);
         return lostChunks.stream().flatMap(chunk -> {
             List<Range> ranges = successors.selectCurrentRanges(chunk, sections);
-            List<Gap> gaps = ChunkSuccessors.listGaps(chunk, ranges, deletedIds);
+            List<Gap> gaps = gapFinder.listGaps(chunk, ranges);
             if (gaps.isEmpty()) {
                 return Stream.of(createTask(chunk, successors.findSources(ranges)));
             }
@@ -345,12 +358,6 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
 
     private static List<EditSection> loadSections(OrphanedEdits orphaned) {
         return OrphanedEdits.selectNewestSections(orphaned.loadFiles(orphaned.listNames(BlobKind.EDIT)));
-    }
-
-    private IdSet loadDeletedIds(List<EditSection> orphanedSections, Dataset dataset) {
-        return IdSet.uniteSets(List.of(
-                EditFile.uniteDeletedIds(orphanedSections),
-                edits.loadReadableIds(dataset.input().edits().edits())));
     }
 
     /** The new chunk gets all listed edits up to the last correction that one of {@code sources} has. */

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -20,6 +21,7 @@ import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.orphan.OrphanedEdits;
+import org.gngtree.core.data.ChunkIds;
 import org.jspecify.annotations.Nullable;
 
 /** The orphaned chunks that the lost compactions, merges and splits of one dataset have written. Immutable. */
@@ -36,19 +38,6 @@ final class ChunkSuccessors {
 
     boolean isEmpty() {
         return successors.isEmpty();
-    }
-
-    /** Returns the id ranges of {@code chunk} that none of the ascending {@code ranges} spans, unless all their ids are deleted. */
-    static List<Gap> listGaps(Chunk chunk, Collection<Range> ranges, IdSet deletedIds) {
-        List<Gap> gaps = new ArrayList<>();
-        long nextId = chunk.firstId();
-        for (Range range : ranges) {
-            gaps.add(new Gap(nextId, range.firstId - 1));
-            nextId = range.lastId + 1;
-        }
-        gaps.add(new Gap(nextId, chunk.getLastId()));
-        gaps.removeIf(gap -> deletedIds.containsRange(gap.firstId, gap.lastId));
-        return gaps;
     }
 
     /** Returns whether the orphaned chunk {@code name} of the dataset of {@code chunk} is newer, and spans one of its ids. */
@@ -145,6 +134,15 @@ final class ChunkSuccessors {
                 .toList();
     }
 
+    /** Returns the ids in {@code range} for which its successor has a row. Loads the row file. */
+    IdSet loadRowIds(Range range) {
+        ChunkIds ids = orphaned.loadChunkIds(describeFile(range.successor.name));
+        return IdSet.fromIds(IntStream.range(0, ids.getRowCount())
+                .mapToLong(row -> range.successor.firstId + ids.getOffset(row))
+                .filter(id -> range.firstId <= id && id <= range.lastId)
+                .toArray());
+    }
+
     private Blob describeFile(String name) {
         return ChunkRewriter.describeFile(node, name, orphaned.listHolders(name));
     }
@@ -162,6 +160,4 @@ final class ChunkSuccessors {
             return firstId <= id && id <= lastId && !successor.predatesCorrection(section);
         }
     }
-
-    record Gap(long firstId, long lastId) {}
 }

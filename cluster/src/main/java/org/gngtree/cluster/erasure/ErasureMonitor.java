@@ -126,13 +126,27 @@ public final class ErasureMonitor {
         Catalog catalog = node.catalogClient().readLatest();
         Dataset dataset = catalog.requireDataset(name);
         new LostEdits(catalog).checkReadable(catalog, name);
-        List<Edit> pendingEdits = EditHistory.fromCatalog(catalog, name).listUnerasedEdits();
+        List<Edit> unerasedEdits = EditHistory.fromCatalog(catalog, name).listUnerasedEdits();
+        List<Edit> erasedEdits = dataset.input().edits().edits().stream()
+                .filter(edit -> edit.erased() && !catalog.findHistoryId().isEmpty())
+                .toList();
+        SortedMap<String, UnlistedOwners> replies =
+                unerasedEdits.isEmpty() && erasedEdits.isEmpty() ? new TreeMap<>() : surveyNodes(catalog);
+        SortedSet<Long> orphanIds = replies.values().stream()
+                .flatMap(owners -> owners.orphaned.stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+        // After a recovery, a data directory from before a confirmed erasure keeps its files as orphaned ones.
+        List<Edit> pendingEdits = Stream.concat(
+                        unerasedEdits.stream(),
+                        erasedEdits.stream()
+                                .filter(edit -> orphanIds.stream()
+                                        .anyMatch(ownerId -> mayHoldRows(catalog, name, edit, ownerId))))
+                .toList();
         InputReaders readers = new InputReaders(catalog, dataset);
         List<Build> blockingBuilds = readers.listBlockingBuilds();
         long compactingRowCount = readers.listErasableChunks().stream()
                 .mapToLong(InputReaders.ErasableChunk::countEditedRows)
                 .sum();
-        SortedMap<String, UnlistedOwners> replies = pendingEdits.isEmpty() ? new TreeMap<>() : surveyNodes(catalog);
         SortedSet<String> nodeNames = new TreeSet<>(catalog.members().keySet());
         nodeNames.addAll(UnknownWorkers.fetchNames(node, catalog));
         Set<String> unreachableNodes = nodeNames.stream()
@@ -152,7 +166,10 @@ public final class ErasureMonitor {
         return new ErasureStatus(
                 name,
                 catalog.getDatasetRevision(name),
-                pendingEdits.stream().mapToLong(Edit::rowCount).sum(),
+                // A merged edit no longer counts its erased rows.
+                pendingEdits.stream()
+                        .mapToLong(edit -> edit.erased() ? Math.max(1, edit.rowCount()) : edit.rowCount())
+                        .sum(),
                 dataset.versions().stream()
                         .filter(version -> blockingBuilds.stream().anyMatch(build -> build.id() == version.buildId()))
                         .map(Version::number)
@@ -168,12 +185,7 @@ public final class ErasureMonitor {
                 compactingRowCount,
                 unconfirmedNodes.stream().filter(isUnreachable.negate()).toList(),
                 unconfirmedNodes.stream().filter(isUnreachable).toList(),
-                replies.values().stream()
-                        .flatMap(owners -> owners.orphaned.stream())
-                        .distinct()
-                        .filter(isBlocking)
-                        .sorted()
-                        .toList(),
+                orphanIds.stream().filter(isBlocking).toList(),
                 pendingEdits.isEmpty()
                         ? List.of()
                         : List.copyOf(dataset.input().edits().exports().keySet()),

@@ -139,7 +139,7 @@ public final class ClusterNode {
         ShardCache shards = new ShardCache(node, store, shardRoles, rows::createCodeFile);
         diskProbe = new DiskProbe(node.tasks(), store, disk);
         OrphanedFiles orphans = new OrphanedFiles(disk, runtime.scheduler(), store);
-        orphanService = new OrphanService(node, store, orphans);
+        orphanService = new OrphanService(node, store, transfer, orphans);
         orphanDrainer = new OrphanDrainer(node, store, transfer, replicator, orphans, orphanService);
         orphanRepair = new OrphanRepair(node, replicator, orphans, orphanService, orphanDrainer);
         Conversions conversions = new ShardConversions();

@@ -34,6 +34,7 @@ import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.OrphanedFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -48,14 +49,16 @@ public final class OrphanService implements OrphanApi {
             RpcMethod.define("orphan.purge", RpcMethod.Purpose.CONTROL, TIMEOUT, PurgeRequest.class, Boolean.class);
     private static final int NODE_CONCURRENCY = 32;
 
+    final BlobTransfer transfer;
     private final NodeContext node;
     private final BlobStore store;
     private final OrphanedFiles orphans;
     private volatile BiConsumer<Catalog, Set<String>> purgeCheck = (_, _) -> {};
 
-    public OrphanService(NodeContext node, BlobStore store, OrphanedFiles orphans) {
+    public OrphanService(NodeContext node, BlobStore store, BlobTransfer transfer, OrphanedFiles orphans) {
         this.node = node;
         this.store = store;
+        this.transfer = transfer;
         this.orphans = orphans;
         node.rpc().registerHandler(LIST, this::listLocalFiles);
         node.rpc().registerHandler(READ, this::readLocalRows);

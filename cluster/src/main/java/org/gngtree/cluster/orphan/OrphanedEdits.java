@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
@@ -29,8 +30,13 @@ import org.gngtree.cluster.membership.UnknownWorkers;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.LostEdits;
+import org.gngtree.core.data.ChunkIds;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.ChunkFile;
 
 /** The orphaned files that the lost edits and compactions of one dataset have left on the reachable workers. */
 public final class OrphanedEdits {
@@ -38,6 +44,7 @@ public final class OrphanedEdits {
             "orphan.read-edit", RpcMethod.Purpose.REPLICATION, Duration.ofMinutes(1), String.class, byte[].class);
 
     private final NodeContext node;
+    private final OrphanService orphans;
     private final SortedMap<String, List<String>> holdersByName = new TreeMap<>();
 
     /** The edit files of which no reachable holder has seen the commit. */
@@ -49,6 +56,7 @@ public final class OrphanedEdits {
     /** Throws if the workers that do not reply can hold all replicas of such a file. */
     public OrphanedEdits(NodeContext node, OrphanService orphans, Catalog catalog, Dataset dataset) {
         this.node = node;
+        this.orphans = orphans;
         if (catalog.findHistoryId().isEmpty()) {
             return;
         }
@@ -114,6 +122,18 @@ public final class OrphanedEdits {
 
     public List<String> listHolders(String name) {
         return holdersByName.getOrDefault(name, List.of());
+    }
+
+    /** Loads the orphaned row file {@code file} of a chunk from its replicas, and returns its ids. */
+    public ChunkIds loadChunkIds(Blob file) {
+        try (var _ = node.memory().reserveBytes(MemoryPool.IMPORTS, file.size())) {
+            byte[] bytes = orphans.transfer.loadBytes(file);
+            return node.scheduler()
+                    .runWork(
+                            Scheduler.WorkClass.BACKGROUND,
+                            () -> ChunkFile.open(new ArrayByteSource(bytes), file.name())
+                                    .getIds());
+        }
     }
 
     /** Returns the sections of each of the edit files {@code names} that was committed, the oldest file first. */
