@@ -35,8 +35,8 @@ All targets stay listed and fetch later, so the surplus copies are a cost of thi
 
 **Cause.** The limit that bounds a replica list also ended the search. The same held for a file in a single zone after three failed targets.
 
-**Fix.** At the limit, the leader replaces the newest failed target with a random worker every 30 s. The list keeps its length, and no confirmed replica is dropped. The usual choice, the least loaded worker, would alternate between two isolated ones.
+**Fix.** At the limit, the leader replaces the newest failed target with another worker every 30 s. The list keeps its length, and no confirmed replica is dropped. The usual choice, the least loaded worker, would alternate between two isolated ones.
 
-**Cost.** While a source is isolated, one catalog update per 30 s, of at most 2,000 files. With one connected worker among N candidates, the search takes N attempts on average.
+**Cost.** While a source is isolated, one catalog update per 30 s, of at most 2,000 files. With one connected worker among N candidates, the search takes at most N attempts; it was [random](K1117-repair-repeats-failed-targets.md) at first.
 
 **Test.** `replicaIsCopiedAfterAnyNumberOfFailedTargets`, which failed before the fix.

@@ -173,7 +173,7 @@ public final class RepairPlanner {
                     .toList();
         }
         if (!placement.isSufficient(viable)) {
-            return isRetryDue ? targets.replaceFailedTarget(blob, viable, scheduler::getRandomLong) : blob.replicas();
+            return isRetryDue ? targets.replaceFailedTarget(blob, viable) : blob.replicas();
         }
         if (!confirmed.containsAll(viable)) {
             return blob.replicas();

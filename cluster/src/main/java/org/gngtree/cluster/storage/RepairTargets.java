@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.core.kernel.Hashes;
 
 /**
  * Chooses the workers that receive the new replicas of one repair pass: in a zone that the file lacks, and there the worker
@@ -67,21 +67,28 @@ final class RepairTargets {
     }
 
     /**
-     * Returns the replicas of {@code blob}, with the newest failed one replaced if the failed ones prevent a further target. A choice by
-     * {@code random} reaches every worker in the end, whereas the least loaded ones may be those that have failed.
+     * Returns the replicas of {@code blob}, with the newest failed one replaced if the failed ones prevent a further target. Each file has its own
+     * cyclic order of the workers, so it tries every candidate before it repeats one, and the files do not all choose the same.
      */
-    List<String> replaceFailedTarget(Blob blob, List<String> viableReplicas, LongSupplier random) {
+    List<String> replaceFailedTarget(Blob blob, List<String> viableReplicas) {
         List<String> failedReplicas = health.listFailedReplicas(blob);
         if (!hasReachedFailureLimit(viableReplicas, failedReplicas)) {
             return blob.replicas();
         }
         Set<String> excludedZones =
                 viableReplicas.size() < placement.getReplicaCount() ? Set.of() : placement.collectZones(viableReplicas);
-        List<String> candidates = streamCandidates(blob, excludedZones).toList();
+        Comparator<String> order = Comparator.comparingLong(
+                        (String worker) -> Hashes.combine(blob.name().hashCode(), worker.hashCode()))
+                .thenComparing(Comparator.naturalOrder());
+        List<String> candidates =
+                streamCandidates(blob, excludedZones).sorted(order).toList();
         if (candidates.isEmpty()) {
             return blob.replicas();
         }
-        String target = candidates.get(Math.floorMod(random.getAsLong(), candidates.size()));
+        String target = candidates.stream()
+                .filter(worker -> order.compare(worker, failedReplicas.getLast()) > 0)
+                .findFirst()
+                .orElse(candidates.getFirst());
         recordReplica(target, blob);
         List<String> replicas = new ArrayList<>(blob.replicas());
         replicas.remove(failedReplicas.getLast());
