@@ -11,6 +11,8 @@ import org.gngtree.api.DeletionRequest;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.OrphanedFile;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -187,9 +189,12 @@ class UnexaminedRowsTest {
         });
     }
 
-    @Test
-    @ExpectedToFail("K1105: a restore revives an import without its files, which every edit must search")
-    void importThatWasAbortedAfterTheBackupBlocksNoDeletion() {
+    @ParameterizedTest(name = "feature level 1: {0}")
+    @ValueSource(booleans = {false, true})
+    void importThatWasAbortedAfterTheBackupBlocksNoDeletion(boolean usesLevel1) {
+        if (usesLevel1) {
+            upgradable.installLevel1();
+        }
         scenario.scripted.runUnchecked(() -> {
             scenario.importFile("first.csv", 1, row -> "p" + row % 2);
             scenario.addRows(1, _ -> "other");
@@ -221,6 +226,37 @@ class UnexaminedRowsTest {
                     scenario.cluster.getNode("coordinator-0"), api -> api.submitDeletion(DATASET, request, "single"));
 
             assertThat(countRows("p1")).isZero();
+        });
+    }
+
+    @Test
+    void restoredImportSurvivesADeletionWhileItsOnlyIntactHolderIsDown() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("first.csv", 1, row -> "p" + row % 2);
+            scenario.addRows(1, _ -> "other");
+            long importId = scenario.uploadFile("open.csv", "other contents", FILE_ROW_COUNT, 1, null, false);
+            scenario.scripted.convergence.awaitStorage();
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            Catalog catalog = scenario.cluster.getCommittedCatalog();
+            Blob columns = catalog.requireBlob(
+                    catalog.requireImport(importId).labels().get(0).blobName());
+            List<SimulatedNode> holders = scenario.scripted.listHolders(columns);
+            scenario.stopNodesCleanly();
+            holders.stream().skip(1).forEach(node -> node.getMachine().getDisk().destroyFile(columns.name()));
+            scenario.forceRecovery(restoreLog, List.of(holders.getFirst().getName()));
+            client.callWithRetries("row", api -> api.getRow(DATASET, 0));
+
+            var request = new DeletionRequest(DeletionScenario.selectPersons("p1"), null);
+            assertThatThrownBy(() -> client.callNode(
+                            scenario.cluster.getNode("coordinator-0"),
+                            api -> api.submitDeletion(DATASET, request, "single")))
+                    .hasMessageContaining("cannot search the open import");
+
+            scenario.cluster.startNode(holders.getFirst());
+            scenario.scripted.adoptCluster(holders.getFirst());
+            deletePerson("p1");
+            client.callWithRetries("commit", api -> api.commitImport(importId, 1));
+            assertThat(countRows("other")).isEqualTo(FILE_ROW_COUNT);
         });
     }
 

@@ -103,7 +103,7 @@ public final class EditCommitter {
     /** Like {@link #commitEdit}, for a {@code planner} that selects by {@code filter}, which must not match a row of an open import either. */
     long commitFilteredEdit(
             String dataset, Filter filter, String key, ClientRequest request, Function<Catalog, Plan> planner) {
-        OpenImportGuard guard = new OpenImportGuard(catalogClient, matcher);
+        OpenImportGuard guard = new OpenImportGuard(node, matcher);
         return commitEdit(
                 dataset, key, request, planner, catalog -> guard.abortMatchingImports(catalog, dataset, filter), true);
     }

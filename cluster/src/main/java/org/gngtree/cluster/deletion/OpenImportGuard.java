@@ -12,14 +12,18 @@ import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.FilterParser;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.ImportChecker;
 
 /** Aborts the open imports whose commit would bring back what an edit is about to delete or correct. See journal/K602-deletion-misses-rows.md. */
-record OpenImportGuard(CatalogClient catalogClient, RowMatcher matcher) {
+record OpenImportGuard(NodeContext node, RowMatcher matcher) {
     private static final String ABORT_REASON =
             "a deletion or correction has matched some of its stored rows, which its commit would have restored;"
                     + " edit those rows in the source, and import it again";
+    private static final String LOSS_REASON =
+            "the catalog was restored, and the workers no longer have some of its stored rows; import them again";
 
     /** Returns false if an import was closed after {@code catalog}, so that the edit must be planned again. */
     boolean abortMatchingImports(Catalog catalog, String datasetName, Filter filter) {
@@ -43,13 +47,20 @@ record OpenImportGuard(CatalogClient catalogClient, RowMatcher matcher) {
                             .flatMap(columns -> findContent(source, columns).stream())
                             .distinct()
                             .toList();
-                    catalogClient.submitCommand(new ImportCommands.AbortImport(
-                            source.id(),
-                            ABORT_REASON,
-                            catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? editedContents : null));
+                    node.catalogClient()
+                            .submitCommand(new ImportCommands.AbortImport(
+                                    source.id(),
+                                    ABORT_REASON,
+                                    catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? editedContents : null));
                 }
             } catch (ApiException error) {
-                if (catalogClient.readLatest().requireImport(source.id()).state() != Import.State.OPEN) {
+                if (hasLostColumnsInRestore(catalog, source)) {
+                    Tasks.tryAction(
+                            "Aborting import " + source.id(),
+                            () -> node.catalogClient()
+                                    .submitCommand(new ImportCommands.AbortImport(source.id(), LOSS_REASON)));
+                }
+                if (node.catalogClient().readLatest().requireImport(source.id()).state() != Import.State.OPEN) {
                     return false;
                 }
                 throw new ApiException(
@@ -60,6 +71,16 @@ record OpenImportGuard(CatalogClient catalogClient, RowMatcher matcher) {
             }
         }
         return true;
+    }
+
+    /** A restore revives an import that has ended since the backup, but not its files. See journal/K1105-revived-import-blocks-edits.md. */
+    private boolean hasLostColumnsInRestore(Catalog catalog, Import source) {
+        return source.id() <= catalog.findEpoch().computeIdFloor()
+                && ImportChecker.hasLostBlob(
+                        node,
+                        source.labels().values().stream()
+                                .map(columns -> catalog.requireBlob(columns.blobName()))
+                                .toList());
     }
 
     /** An import whose schema contradicts the dataset's can never commit, and the filter does not apply to its columns. */

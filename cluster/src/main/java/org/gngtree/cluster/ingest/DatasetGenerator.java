@@ -25,6 +25,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.ImportChecker;
 import org.gngtree.formats.generator.Distribution;
 import org.gngtree.formats.generator.RowGenerator;
 import org.jspecify.annotations.Nullable;

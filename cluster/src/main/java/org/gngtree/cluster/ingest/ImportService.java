@@ -30,6 +30,7 @@ import org.gngtree.cluster.erasure.FileRegrouper;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.storage.ImportChecker;
 import org.gngtree.core.data.RowBlock;
 import org.jspecify.annotations.Nullable;
 

@@ -7,6 +7,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.ImportChecker;
 import org.gngtree.formats.storage.AllowedSources;
 
 /** The components of a node that import rows. */

@@ -1,4 +1,4 @@
-package org.gngtree.cluster.ingest;
+package org.gngtree.cluster.storage;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,14 +19,13 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.data.CorruptDataException;
 
 /**
  * Has the workers read the files of an open import before its commit. Heartbeats cannot replace that: they lag, and they
  * report a damaged file as present until it is read. See journal/K36-commit-with-lost-chunks.md.
  */
-final class ImportChecker {
+public final class ImportChecker {
     private static final RpcMethod<Blob[], boolean[]> CHECK = RpcMethod.define(
             "import.check", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(1), Blob[].class, boolean[].class);
 
@@ -36,7 +35,7 @@ final class ImportChecker {
     private final NodeContext node;
     private final BlobStore store;
 
-    ImportChecker(NodeContext node, BlobStore store) {
+    public ImportChecker(NodeContext node, BlobStore store) {
         this.node = node;
         this.store = store;
         node.rpc().registerHandler(CHECK, this::checkLocalFiles);
@@ -47,7 +46,7 @@ final class ImportChecker {
      *
      * @throws ApiException if the only replicas of a file that may be intact are unreachable
      */
-    int dropLostChunks(long importId) {
+    public int dropLostChunks(long importId) {
         Catalog catalog = node.catalogClient().readLatest();
         List<Blob> lostBlobs = findLostBlobs(catalog.requireImport(importId).listParts().stream()
                 .map(part -> catalog.requireBlob(part.blobName()))
@@ -58,8 +57,33 @@ final class ImportChecker {
         return lostBlobs.size();
     }
 
-    /** Asks all holders at once, and waits only until each file is confirmed, so that no slow worker delays a commit. */
+    /** Returns whether all holders of one of {@code blobs} confirm that they have no intact replica. */
+    public static boolean hasLostBlob(NodeContext node, List<Blob> blobs) {
+        Map<Blob, String> silentHolders = new HashMap<>();
+        return listUnconfirmedBlobs(node, blobs, silentHolders).stream()
+                .anyMatch(blob -> !silentHolders.containsKey(blob));
+    }
+
     private List<Blob> findLostBlobs(List<Blob> blobs) {
+        Map<Blob, String> silentHolders = new HashMap<>();
+        List<Blob> lostBlobs = listUnconfirmedBlobs(node, blobs, silentHolders);
+        for (Blob blob : lostBlobs) {
+            if (silentHolders.containsKey(blob)) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "no reachable worker has an intact replica of file " + blob.name() + "; start "
+                                + silentHolders.get(blob) + ", or remove it if its disk is lost");
+            }
+        }
+        return lostBlobs;
+    }
+
+    /**
+     * Asks all holders at once, and waits only until each file is confirmed, so that no slow worker delays a commit. Adds a holder that
+     * fails to reply to {@code silentHolders}.
+     */
+    private static List<Blob> listUnconfirmedBlobs(
+            NodeContext node, List<Blob> blobs, Map<Blob, String> silentHolders) {
         SortedMap<String, List<Blob>> blobsByWorker = new TreeMap<>();
         for (Blob blob : blobs) {
             blob.replicas()
@@ -72,7 +96,6 @@ final class ImportChecker {
                 worker,
                 node.tasks().forkTask(() -> node.peers().callNode(worker, CHECK, heldBlobs.toArray(Blob[]::new)))));
         Set<Blob> intactBlobs = new HashSet<>();
-        Map<Blob, String> silentHolders = new HashMap<>();
         while (intactBlobs.size() < blobs.size() && !pendingReplies.isEmpty()) {
             CompletableFuture.anyOf(pendingReplies.values().toArray(CompletableFuture<?>[]::new))
                     .exceptionally(_ -> true)
@@ -91,17 +114,7 @@ final class ImportChecker {
                 }
             });
         }
-        List<Blob> lostBlobs =
-                blobs.stream().filter(blob -> !intactBlobs.contains(blob)).toList();
-        for (Blob blob : lostBlobs) {
-            if (silentHolders.containsKey(blob)) {
-                throw new ApiException(
-                        ErrorCode.UNAVAILABLE,
-                        "no reachable worker has an intact replica of file " + blob.name() + "; start "
-                                + silentHolders.get(blob) + ", or remove it if its disk is lost");
-            }
-        }
-        return lostBlobs;
+        return blobs.stream().filter(blob -> !intactBlobs.contains(blob)).toList();
     }
 
     private boolean[] checkLocalFiles(Blob[] blobs) {
