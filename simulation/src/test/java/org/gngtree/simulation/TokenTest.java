@@ -29,6 +29,7 @@ import org.gngtree.simulation.runtime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that no node accepts a revoked token, whatever has failed, on three coordinators and five workers. */
 class TokenTest {
@@ -122,6 +123,31 @@ class TokenTest {
             measureRevocation("a");
 
             assertThat(verifySecret("worker-0", secret)).isEqualTo("UNAVAILABLE");
+        });
+    }
+
+    /** Edits use the same wait. */
+    @Test
+    @ExpectedToFail(
+            value = "K1116: each new leader restarts the wait for the lease of a removed node",
+            withExceptions = AssertionError.class)
+    void revocationCompletesDespiteRepeatedElections() {
+        scripted.runUnchecked(() -> {
+            createToken("a", "first");
+            cluster.getNode("worker-0").getMachine().cutPower();
+            awaitWorkerDown();
+            callWorker(api -> {
+                api.removeNode("worker-0", "removal");
+                return true;
+            });
+            revokeToken("a", "revocation");
+            for (int electionCount = 0; electionCount < 3; electionCount++) {
+                client.sleep(Duration.ofSeconds(90));
+                restartLeader();
+            }
+
+            assertThat(callWorker(ClusterApi::listTokens))
+                    .noneMatch(token -> token.state() == TokenStatus.State.REVOKING);
         });
     }
 
