@@ -9,7 +9,7 @@ for another decision, and the next build indexed the three deleted persons again
 
 ## Waiting for workers that the catalog lacks
 
-The leader compares its `cluster.json` with the catalog. While the workers that it lacks, with the silent members, can hold all replicas of a file, it records no orphan report.
+The leader compares its `cluster.json` with the catalog, and at feature level 2 also [what the reporting nodes know](K1062-erasure-omits-added-worker.md#a-leader-with-an-outdated-clusterjson). While the workers that it lacks, with the silent members, can hold all replicas of a file, it records no orphan report.
 A catalog without any worker's report keeps every node waiting. `node remove` accepts such a worker: it registers and removes it, which records the removal.
 
 | Option | Verdict |

@@ -252,13 +252,7 @@ class ChangedWorkersRestoreTest {
     void erasureWaitsForAWorkerThatTheCatalogLacks(boolean workerReturns) {
         workersHaveCurrentConfiguration = false;
         scenario.scripted.runUnchecked(() -> {
-            scenario.importFile("base.csv", 1, row -> "p" + row / 50);
-            Runnable restoreLog = cluster.backUpLog();
-            List<String> addedWorkers = addWorkers(1);
-            scenario.listChunks().getFirst().listBlobNames().forEach(name -> copyFile(name, addedWorkers));
-            scenario.forceRecovery(restoreLog, addedWorkers);
-            scenario.deletePersons("p0");
-            client.sleep(Duration.ofMinutes(4));
+            List<String> addedWorkers = deletePersonWithoutAddedWorker();
 
             assertThat(scenario.getErasureStatus().pendingRowCount()).isEqualTo(50);
             SimulatedNode worker = cluster.getNode("worker-0");
@@ -280,13 +274,58 @@ class ChangedWorkersRestoreTest {
         });
     }
 
+    @ParameterizedTest(name = "the worker returns: {0}")
+    @ValueSource(booleans = {true, false})
+    void erasureWaitsForAWorkerThatTheConfigurationOfTheLeaderLacks(boolean workerReturns) {
+        coordinatorsHaveCurrentConfiguration = false;
+        erasureWaitsForAWorkerThatTheCatalogLacks(workerReturns);
+    }
+
     @Test
     @ExpectedToFail(
-            value = "K1062: a leader whose cluster.json lacks an added worker confirms an erasure without it",
+            value =
+                    "K1062: at feature level 1, a leader whose cluster.json lacks an added worker confirms an erasure without it",
             withExceptions = AssertionError.class)
-    void erasureWaitsForAWorkerThatTheConfigurationOfTheLeaderLacks() {
+    void erasureWaitsForAWorkerThatTheConfigurationOfTheLeaderLacksAtFeatureLevel1() {
+        featureLevels = FeatureLevels.INITIAL;
         coordinatorsHaveCurrentConfiguration = false;
-        erasureWaitsForAWorkerThatTheCatalogLacks(true);
+        scenario.scripted.runUnchecked(() -> {
+            deletePersonWithoutAddedWorker();
+
+            assertThat(scenario.getErasureStatus().pendingRowCount()).isEqualTo(50);
+        });
+    }
+
+    /** The other workers have seen both changes. */
+    @Test
+    void erasureIgnoresAWorkerThatWasAddedAndRemovedAfterTheBackup() {
+        workersHaveCurrentConfiguration = false;
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 1, row -> "p" + row / 50);
+            Runnable restoreLog = cluster.backUpLog();
+            List<String> addedWorkers = addWorkers(1);
+            drainWorkers(addedWorkers);
+            cluster.retireNode(cluster.getNode(addedWorkers.getFirst()));
+            removeWorker(addedWorkers.getFirst(), false);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "record",
+                    () -> listHolders("archived-worker-0-" + addedWorkers.getFirst())
+                                    .isEmpty()
+                            ? null
+                            : "pending");
+            scenario.stopNodesCleanly();
+            scenario.forceRecovery(restoreLog, List.of());
+            scenario.deletePersons("p0");
+
+            scenario.awaitErasure();
+        });
+    }
+
+    @Test
+    void removalEndsTheWaitForAWorkerThatNoConfigurationHas() {
+        coordinatorsHaveCurrentConfiguration = false;
+        workersHaveCurrentConfiguration = false;
+        removalEndsTheWaitForAWorkerThatTheCatalogLacks();
     }
 
     @Test
@@ -409,6 +448,18 @@ class ChangedWorkersRestoreTest {
             merged.listBlobNames().forEach(scenario::destroyFile);
             checks.accept(restoreLog, scenario.listChunks().getLast());
         });
+    }
+
+    /** Returns the stopped worker, which has the deleted rows and which the restored catalog lacks. */
+    private List<String> deletePersonWithoutAddedWorker() {
+        scenario.importFile("base.csv", 1, row -> "p" + row / 50);
+        Runnable restoreLog = cluster.backUpLog();
+        List<String> addedWorkers = addWorkers(1);
+        scenario.listChunks().getFirst().listBlobNames().forEach(name -> copyFile(name, addedWorkers));
+        scenario.forceRecovery(restoreLog, addedWorkers);
+        scenario.deletePersons("p0");
+        client.sleep(Duration.ofMinutes(4));
+        return addedWorkers;
     }
 
     private List<String> addWorkers(int count) {

@@ -30,6 +30,28 @@ class ErasureTest {
     private final SimulatedCluster cluster = scenario.cluster;
     private final Client client = scenario.client;
 
+    /** The build reads no old value, but the edit file cannot be rewritten while it runs. */
+    @Test
+    void statusNamesARunningBuildThatDelaysTheErasureOfACorrection() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 1, row -> "p" + row / 50);
+            scenario.updatePerson("p1", "corrected", null);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "compaction", () -> scenario.listChunks().stream().anyMatch(Chunk::hasEdits) ? "pending" : null);
+            Runnable resumeBuild = cluster.getNetwork().delayCalls(_ -> true, "build.shard", Duration.ofMinutes(10));
+            long buildId = scenario.submitBuild();
+            client.sleep(COLLECTION_TIME);
+
+            ErasureStatus status = scenario.getErasureStatus();
+            assertThat(status.pendingRowCount()).isPositive();
+            assertThat(status.blockingBuilds()).as(status.toString()).containsExactly(buildId);
+
+            resumeBuild.run();
+            client.callWithRetries("cancel", api -> api.cancelBuild(buildId));
+            scenario.awaitErasure();
+        });
+    }
+
     /** The persons include the first and the last id, a whole chunk, and rows that are scattered over all chunks. */
     @Test
     void pinnedVersionAnswersWithoutTheRowsAndBlocksTheirErasure() {

@@ -189,9 +189,9 @@ public record Catalog(
                 .toList();
     }
 
-    /** Returns those of {@code configuredWorkers} that a restored or recovered catalog has neither as members nor as removed. */
-    public List<NodeDescriptor> listUnknownWorkers(List<NodeDescriptor> configuredWorkers) {
-        return configuredWorkers.stream()
+    /** Returns those of {@code workers} that a restored or recovered catalog has neither as members nor as removed. */
+    public List<NodeDescriptor> listUnknownWorkers(List<NodeDescriptor> workers) {
+        return workers.stream()
                 .filter(worker -> findEpoch().clusterId() != null
                         && !members.containsKey(worker.name())
                         && !memberChanges.isRevoked(worker))

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
@@ -58,6 +59,7 @@ public record DeletedDatasetEdits(BlobStore store) implements EditRetention {
     @Override
     public void restoreFiles(Catalog catalog) {
         Map<String, List<String>> namesByKey = store.listArchivedNames().stream()
+                .filter(BlobKind.EDIT::matchesName)
                 .collect(Collectors.groupingBy(
                         name -> BlobNames.findDatasetKey(name).orElseThrow()));
         for (Dataset dataset : catalog.datasets().values()) {

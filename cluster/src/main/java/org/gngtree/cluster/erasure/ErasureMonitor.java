@@ -78,7 +78,7 @@ public final class ErasureMonitor {
         List<EditHistory> histories = EditHistory.listHistories(catalog);
         if (histories.stream().allMatch(history -> listReleasedEdits(history).isEmpty())
                 || catalog.members().keySet().stream().anyMatch(leadership::hasHeartbeatTimedOut)
-                || !UnknownWorkers.listLocalNames(node, catalog).isEmpty()) {
+                || UnknownWorkers.mayHaveUnknownWorker(node, catalog)) {
             return;
         }
         SortedMap<String, UnlistedOwners> replies = surveyNodes(catalog);
@@ -147,6 +147,10 @@ public final class ErasureMonitor {
         long compactingRowCount = readers.listErasableChunks().stream()
                 .mapToLong(InputReaders.ErasableChunk::countEditedRows)
                 .sum();
+        boolean awaitsReplacement = compactingRowCount > 0
+                || (pendingEdits.stream().anyMatch(edit -> edit.releaseId() == null)
+                        && !(EditMerges.listStaleRevisions(dataset).isEmpty()
+                                && dataset.input().supersededFiles().isEmpty()));
         SortedSet<String> nodeNames = new TreeSet<>(catalog.members().keySet());
         nodeNames.addAll(UnknownWorkers.fetchNames(node, catalog));
         Set<String> unreachableNodes = nodeNames.stream()
@@ -176,7 +180,7 @@ public final class ErasureMonitor {
                         .toList(),
                 Stream.concat(
                                 blockingBuilds.stream(),
-                                compactingRowCount == 0 ? Stream.empty() : readers.listRunningBuilds().stream())
+                                awaitsReplacement ? readers.listRunningBuilds().stream() : Stream.empty())
                         .filter(build -> !build.state().isFinal())
                         .map(Build::id)
                         .distinct()

@@ -275,10 +275,11 @@ public final class Leadership {
             MemberCommands.RemoveNode command = removal.command();
             if (!command.isKeyUsedIn(catalog)
                     && removal.request().findRefusal(catalog).isEmpty()) {
-                Optional<NodeDescriptor> unknownWorker =
-                        catalog.listUnknownWorkers(node.settings().configuredWorkers()).stream()
-                                .filter(worker -> worker.name().equals(command.node()))
-                                .findFirst();
+                Optional<NodeDescriptor> unknownWorker = catalog.members().containsKey(command.node())
+                        ? Optional.empty()
+                        : Optional.ofNullable(UnknownWorkers.collectWorkers(
+                                        node, catalog, catalog.members().keySet())
+                                .get(command.node()));
                 try {
                     if (unknownWorker.isEmpty()) {
                         prepareRemoval(catalog, command.node());

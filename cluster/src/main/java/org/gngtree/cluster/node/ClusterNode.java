@@ -35,6 +35,7 @@ import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.NodeRegistrar;
 import org.gngtree.cluster.membership.QuorumRead;
+import org.gngtree.cluster.membership.UnknownWorkers;
 import org.gngtree.cluster.migration.ShardConversions;
 import org.gngtree.cluster.migration.ShardConverter;
 import org.gngtree.cluster.monitor.QueryCounters;
@@ -65,6 +66,7 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.WorkCounters;
 import org.gngtree.cluster.schedule.ClusterClock;
 import org.gngtree.cluster.speed.ThroughputProbe;
+import org.gngtree.cluster.storage.AddedWorkers;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
@@ -231,6 +233,8 @@ public final class ClusterNode {
 
     /** Like {@link #start()}. A worker with index files runs {@code warmUp} after it has loaded them, and before it is ready. */
     public void start(Runnable warmUp) {
+        AddedWorkers addedWorkers = new AddedWorkers(node, store);
+        UnknownWorkers.registerHandler(node, addedWorkers::readMissingWorkers);
         CompletableFuture<Boolean> recovery = node.tasks().forkTask(() -> {
             while (!Tasks.tryAction("Listing files", store::recoverFiles)) {
                 node.tasks().sleep(MAINTENANCE_INTERVAL);
@@ -262,7 +266,10 @@ public final class ClusterNode {
             quorumRead.start();
             new LeaseRenewer(node, readLease).start();
             startMaintenance("Detecting pauses", catalogReader::checkForPause);
-            startMaintenance("Joining a recovered cluster", adoption::joinEstablishedCluster);
+            startMaintenance("Following the membership", () -> {
+                adoption.joinEstablishedCluster();
+                addedWorkers.updateFiles();
+            });
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
             if (coordinator == null) {
                 startMaintenance("Recording versions", rows::recordVersions);

@@ -16,6 +16,7 @@ import org.gngtree.cluster.build.ManifestRebuilder;
 import org.gngtree.cluster.build.ShardRebuilder;
 import org.gngtree.cluster.build.source.HolderReport;
 import org.gngtree.cluster.catalog.AgeHistory;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.edit.EditMerger;
 import org.gngtree.cluster.erasure.ErasureServices;
@@ -118,10 +119,13 @@ final class Coordinator {
                                 .admitCommand(command, () -> leadership.appendCommand(command))));
         registerLeaderHandler(LeaderMethods.REMOVE_NODE, Leadership::removeNode);
         registerLeaderHandler(LeaderMethods.ADD_VOTER, Leadership::addVoter);
-        registerLeaderHandler(
-                UnknownWorkers.LIST,
-                (leadership, _) -> UnknownWorkers.listLocalNames(node, leadership.getCatalog())
-                        .toArray(String[]::new));
+        registerLeaderHandler(UnknownWorkers.LIST, (leadership, _) -> {
+            Catalog catalog = leadership.getCatalog();
+            return UnknownWorkers.collectWorkers(
+                            node, catalog, catalog.members().keySet())
+                    .keySet()
+                    .toArray(String[]::new);
+        });
         registerLeaderHandler(
                 Schedules.SET,
                 (leadership, request) -> leadership.appendCommand(request.createCommand(

@@ -8,10 +8,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.OrphanReport;
-import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.UnknownWorkers;
 import org.gngtree.cluster.storage.LostEdits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,8 +54,7 @@ public final class OrphanReportRecorder {
     /** Zones are ignored, and the lowest replica count applies, because the placement of the lost history is unknown. */
     private boolean awaitsAddedWorkers(Catalog catalog, Map<String, OrphanReport> newReports) {
         List<String> silentWorkers = Stream.concat(
-                        catalog.listUnknownWorkers(node.settings().configuredWorkers()).stream()
-                                .map(NodeDescriptor::name),
+                        UnknownWorkers.collectWorkers(node, catalog, newReports.keySet()).keySet().stream(),
                         catalog.listWorkers().stream())
                 .filter(name -> !newReports.containsKey(name)
                         || !newReports.get(name).historyId().equals(catalog.findHistoryId()))

@@ -331,13 +331,21 @@ public final class BlobStore {
         return fileName.startsWith(ARCHIVE_PREFIX);
     }
 
-    /** Stores {@code bytes} durably as {@code archived-<name>}, which is no blob: nothing replicates, reports or deletes it. */
+    /** Stores {@code bytes} durably as {@code archived-<name>}, which is no blob: nothing replicates, reports or collects it. */
     public void archiveBytes(String name, byte[] bytes) {
         try (TemporaryFile file = createTemporaryFile(bytes.length)) {
             file.appendBytes(ByteBuffer.wrap(bytes));
             file.commitFile(ARCHIVE_PREFIX + name, false);
             archivedNames.add(name);
         }
+    }
+
+    void deleteArchivedFile(String name) {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            disk.deleteFile(ARCHIVE_PREFIX + name);
+            disk.syncDirectory();
+            return archivedNames.remove(name);
+        });
     }
 
     public List<String> listArchivedNames() {

@@ -184,7 +184,7 @@ public final class LostEdits {
     private static @Nullable String describeAwaitedWorkers(Catalog catalog) {
         List<String> workers = catalog.listWorkers();
         if (!workers.isEmpty() && !hasWorkerReport(catalog)) {
-            return "some workers of cluster.json, which 'gngtree adopt' lists as missed,";
+            return "some workers, which 'gngtree adopt' lists as missed or 'gngtree orphan list' as unreachable,";
         }
         List<String> silentWorkers =
                 workers.stream().filter(worker -> !hasReport(catalog, worker)).toList();
