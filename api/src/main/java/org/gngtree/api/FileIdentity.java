@@ -97,7 +97,7 @@ public record FileIdentity(
         return Objects.requireNonNullElse(state, removed ? FileState.REMOVED : FileState.PRESENT);
     }
 
-    /** Returns whether a file with these vectors, but other bytes and other columns, is appended as the corrected version of this one. */
+    /** Returns whether a file with these vectors, but other columns, can be the corrected version of this one. Only the commit can compare the values. */
     public boolean acceptsCorrectedCopy() {
         return state == FileState.REMOVED_AFTER_CORRECTION && columnDigest != null;
     }

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.FileState;
@@ -19,6 +20,7 @@ import org.gngtree.api.Filter;
 import org.gngtree.cli.FileModel.Contents;
 import org.gngtree.cli.FileModel.Entry;
 import org.gngtree.client.GngTreeClient;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -35,6 +37,7 @@ class FileHistoryIT extends ImportFixture {
 
     private static final int ACTIVE_FILE_COUNT = 12;
     private static final int STEP_COUNT = 120;
+    private static final int LONG_FILE_ROW_COUNT = 40_000;
 
     private final FileModel model = new FileModel();
     private final Map<Path, Contents> contentsByPath = new HashMap<>();
@@ -77,6 +80,37 @@ class FileHistoryIT extends ImportFixture {
         }
     }
 
+    /** The file has several chunks. */
+    @Test
+    void removedFileReturnsOnlyWithItsCorrectedValues() throws IOException {
+        String rows = IntStream.range(0, LONG_FILE_ROW_COUNT)
+                .mapToObj(row -> row + ".5,0.25,name" + row + ",person" + row + "," + row + "\n")
+                .collect(Collectors.joining("", "x,y,label,person,age\n", ""));
+        String lastPerson = "person" + (LONG_FILE_ROW_COUNT - 1);
+        runImport(
+                        writeFile("rows.csv", rows),
+                        "--label-column=label",
+                        "--attribute-column=person",
+                        "--attribute-column=age")
+                .assertSuccess();
+        try (GngTreeClient client = createClient()) {
+            assertThat(client.listFileIdentities(dataset).getFirst().chunks()).hasSizeGreaterThan(1);
+        }
+        runCommand(
+                        "update-rows",
+                        "--filter",
+                        Filter.createEqual("person", lastPerson),
+                        "--set",
+                        "{\"person\": \"new\"}")
+                .assertSuccess();
+        runCommand("remove-file", "--id", 1).assertSuccess();
+
+        runImport(writeFile("rows.csv", rows.replace(",person0,", ",Person0,")))
+                .assertFailure("removed after a correction", FileIdentity.FORCED_IMPORT_ADVICE);
+        runImport(writeFile("rows.csv", rows.replace(lastPerson, "new"))).assertSuccess();
+        assertRowCount(runCommand("status"), LONG_FILE_ROW_COUNT);
+    }
+
     private void applyRandomStep() throws IOException {
         int index = random.nextInt(ACTIVE_FILE_COUNT);
         Path path = resolveInput(index);
@@ -115,7 +149,8 @@ class FileHistoryIT extends ImportFixture {
         String message = result.err();
         if (result.exitStatus() != 0) {
             assertThat(selectEntries(entry -> (entry.path.equals(path) && !entry.isRemoved)
-                            || (entry.contents.vectorKey() == contents.vectorKey() && blocksOtherColumns(entry))
+                            || (entry.contents.vectorKey() == contents.vectorKey()
+                                    && blocksOtherColumns(entry, contents))
                             || (entry.contents.equals(contents) && entry.getState() == FileState.REMOVED_BEFORE_EDIT)))
                     .as(message)
                     .isNotEmpty();
@@ -148,7 +183,7 @@ class FileHistoryIT extends ImportFixture {
                             .limit(1))
                     .noneMatch(entry -> entry.hasMissedEdit);
             assertThat(selectEntries(entry -> entry.contents.vectorKey() == contents.vectorKey()))
-                    .noneMatch(FileHistoryIT::blocksOtherColumns);
+                    .noneMatch(entry -> blocksOtherColumns(entry, contents));
             model.appendFile(path, contents);
         }
     }
@@ -189,8 +224,10 @@ class FileHistoryIT extends ImportFixture {
         model.appendFile(path, retake);
     }
 
-    private static boolean blocksOtherColumns(Entry entry) {
-        return entry.getState().hasRows() || entry.getState() == FileState.DELETED;
+    private static boolean blocksOtherColumns(Entry entry, Contents contents) {
+        return entry.getState() == FileState.REMOVED_AFTER_CORRECTION
+                ? !List.copyOf(entry.personsByRow.values()).equals(contents.persons())
+                : entry.getState().hasRows() || entry.getState() == FileState.DELETED;
     }
 
     private void removeFile(int fileId) {

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A removed file does not undo an edit when it is imported again. */
 class ReturningFileTest {
@@ -125,9 +124,54 @@ class ReturningFileTest {
     }
 
     @Test
-    @ExpectedToFail("K1023: any other value in a copy with the same extension counts as the correction")
     void copyWithARespelledValueIsNoCorrectedVersion() {
         copyInAnotherFormatIsNoCorrectedVersion("a.csv", "b.csv", "c.csv");
+    }
+
+    @Test
+    void copyWithSomeOfTheCorrectionsIsNoCorrectedVersion() {
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport("original", 1, PERSON_AND_FINGER)).isTrue();
+            correctPerson();
+            correctValues("b", Map.of("finger", "index"));
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, 1, "removal"));
+
+            assertThat(tryImport("partial", 1, Map.of("person", "b", "finger", "thumb")))
+                    .isFalse();
+            assertThat(tryImport("corrected", 1, Map.of("person", "b", "finger", "index")))
+                    .isTrue();
+        });
+    }
+
+    /** The version keeps the rows of the removed file, so that the second correction examines them. */
+    @ParameterizedTest(name = "the second correction matches the file: {0}")
+    @ValueSource(booleans = {false, true})
+    void correctionAfterTheRemovalOutdatesTheCorrectedVersion(boolean matchesFile) {
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport("original", 1, PERSON)).isTrue();
+            assertThat(tryImport("other", 2, Map.of("person", "c"))).isTrue();
+            scenario.awaitBuild(scenario.submitBuild());
+            correctPerson();
+            client.callWithRetries("remove", api -> api.removeFile(DATASET, 1, "removal"));
+            correctValues(matchesFile ? "b" : "c", Map.of("person", "d"));
+
+            assertThat(tryImport("corrected", 1, Map.of("person", "b"))).isNotEqualTo(matchesFile);
+        });
+    }
+
+    @Test
+    void correctedFileWithoutItsColumnFileCanBeRemoved() {
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport("original", 1, PERSON)).isTrue();
+            correctPerson();
+            scenario.awaitErasure();
+            scenario.destroyFile(scenario.listChunks().getFirst().labelBlobName());
+
+            assertThat(client.callWithRetries("remove", api -> api.removeFile(DATASET, 1, "removal"))
+                            .rowCount())
+                    .isZero();
+            assertThat(tryImport("copy", 1, Map.of("person", "A"))).isFalse();
+        });
     }
 
     @Test
@@ -146,9 +190,14 @@ class ReturningFileTest {
     }
 
     private void correctPerson() {
-        UpdateRequest request = new UpdateRequest(
-                DeletionScenario.selectPersons("a"), ColumnValues.fromMap(Map.of("person", "b")), null);
-        scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, "update")));
+        correctValues("a", Map.of("person", "b"));
+    }
+
+    private void correctValues(String person, Map<String, Object> values) {
+        UpdateRequest request =
+                new UpdateRequest(DeletionScenario.selectPersons(person), ColumnValues.fromMap(values), null);
+        String key = scenario.createKey();
+        scenario.awaitUpdate(client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, key)));
     }
 
     /** Imports a file of one row, whose vector has only bytes of {@code vectorByte}. Returns whether the commit appends it. */

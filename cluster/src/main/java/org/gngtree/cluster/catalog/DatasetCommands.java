@@ -17,16 +17,18 @@ public final class DatasetCommands {
      *
      * @param recordsRemoval null in catalog format 2, which keeps no record of the file
      * @param isCorrected true if the file is {@link FileState#CORRECTED}, and otherwise null
+     * @param correctedDigest null unless the values of such a file were read
      */
     public record RemoveFile(
             String key,
             String dataset,
             long fileId,
             @Nullable Boolean recordsRemoval,
-            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable Boolean isCorrected)
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable Boolean isCorrected,
+            @SinceLevel(FeatureLevels.LEVEL_2) @Nullable CorrectedDigest correctedDigest)
             implements Command {
         public RemoveFile(String key, String dataset, long fileId) {
-            this(key, dataset, fileId, true, null);
+            this(key, dataset, fileId, true, null, null);
         }
 
         @Override
@@ -38,7 +40,7 @@ public final class DatasetCommands {
                 }
                 DatasetInput input = (isCorrected == null
                                 ? current.input()
-                                : current.input().recordCorrectedRemoval(fileId))
+                                : current.input().recordCorrectedRemoval(fileId, correctedDigest))
                         .removeFiles(Set.of(fileId), editor.getNextId());
                 editor.putDataset(current.withInput(
                         Boolean.TRUE.equals(recordsRemoval) ? input.recordRemovals(Set.of(fileId)) : input));
@@ -46,6 +48,9 @@ public final class DatasetCommands {
             });
         }
     }
+
+    /** The column digest of the values that a file had at {@code baseRevision} of its dataset. */
+    public record CorrectedDigest(long baseRevision, String digest) {}
 
     /** Removes a dataset that no build needs. The key stops a delayed duplicate from removing a later recreated dataset. */
     public record DeleteDataset(String key, String dataset) implements Command {

@@ -28,7 +28,7 @@ import org.pcollections.TreePMap;
  *     {@link FileState#CORRECTED} for a correction before an export. Empty at feature level 1
  * @param decidedOwnerIds the further owners of decided edit files, the origins of their corrections, and the owners of the repetitions. Null
  *     until a decision at feature level 2
- * @param latestColumns null until a commit at feature level 2 appends a file with a column digest
+ * @param correctedDigests by file id, the column digest of the values with which a file in {@link FileState#REMOVED_AFTER_CORRECTION} was removed
  * @param lostContentHashes identify the files of lost imports that have edited rows. Null until a decision at feature level 2 finds one
  */
 public record DatasetEdits(
@@ -40,15 +40,16 @@ public record DatasetEdits(
         SortedMap<Long, ExportPin> exports,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, FileState> recordedStates,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> decidedOwnerIds,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FileColumnKeys latestColumns,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Long, String> correctedDigests,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SortedSet<Long> lostContentHashes) {
     static final DatasetEdits NONE = new DatasetEdits(
-            List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty(), null, null, null);
+            List.of(), 0, TreePMap.empty(), 0, 0, TreePMap.empty(), TreePMap.empty(), null, TreePMap.empty(), null);
 
     public DatasetEdits {
         editedFiles = TreePMap.fromSortedMap(editedFiles);
         exports = TreePMap.fromSortedMap(Objects.requireNonNullElse(exports, TreePMap.empty()));
         recordedStates = TreePMap.fromSortedMap(Objects.requireNonNullElse(recordedStates, TreePMap.empty()));
+        correctedDigests = TreePMap.fromSortedMap(Objects.requireNonNullElse(correctedDigests, TreePMap.empty()));
     }
 
     /** Returns the revision of the last edit, or {@link SnapshotKey#NO_EDIT}. */
@@ -112,7 +113,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns,
+                correctedDigests,
                 lostContentHashes);
     }
 
@@ -126,11 +127,13 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns,
+                correctedDigests,
                 lostContentHashes);
     }
 
-    DatasetEdits withLatestColumns(FileColumnKeys columns) {
+    /** Sets the corrected digest of the file {@code fileId}, or removes it if {@code digest} is null. */
+    DatasetEdits withCorrectedDigest(long fileId, @Nullable String digest) {
+        TreePMap<Long, String> digests = TreePMap.fromSortedMap(correctedDigests);
         return new DatasetEdits(
                 edits,
                 acknowledgedRevision,
@@ -140,7 +143,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                columns,
+                digest == null ? digests.minus(fileId) : digests.plus(fileId, digest),
                 lostContentHashes);
     }
 
@@ -159,7 +162,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns,
+                correctedDigests,
                 allHashes);
     }
 
@@ -173,7 +176,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns,
+                correctedDigests,
                 lostContentHashes);
     }
 
@@ -197,7 +200,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedIds,
-                latestColumns,
+                correctedDigests,
                 lostContentHashes);
     }
 
@@ -213,7 +216,7 @@ public record DatasetEdits(
                 pin == null ? pins.minus(id) : pins.plus(id, pin),
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns,
+                correctedDigests,
                 lostContentHashes);
     }
 
@@ -229,7 +232,7 @@ public record DatasetEdits(
                 exports,
                 state == null ? states.minus(fileId) : states.plus(fileId, state),
                 decidedOwnerIds,
-                latestColumns,
+                correctedDigests,
                 lostContentHashes);
     }
 
@@ -264,7 +267,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns,
+                correctedDigests,
                 lostContentHashes);
     }
 
@@ -283,7 +286,7 @@ public record DatasetEdits(
                 exports,
                 recordedStates,
                 decidedOwnerIds,
-                latestColumns,
+                correctedDigests,
                 lostContentHashes);
     }
 }

@@ -252,7 +252,9 @@ public record DatasetInput(
     }
 
     /** Prepares the removal of the file {@code fileId}, which has corrected rows, so that no import restores their old values. */
-    DatasetInput recordCorrectedRemoval(long fileId) {
+    DatasetInput recordCorrectedRemoval(long fileId, DatasetCommands.@Nullable CorrectedDigest corrected) {
+        String digest =
+                corrected == null || edits.hasCorrectionAfter(corrected.baseRevision()) ? null : corrected.digest();
         return streamPresentFiles()
                 .filter(file -> file.id() == fileId && file.merged() == null)
                 .findFirst()
@@ -262,9 +264,11 @@ public record DatasetInput(
                                     changed.editedFiles().get(fileId))
                             .identity()
                             .countRows();
-                    return withEdits(changed.withRecordedState(
-                            fileId,
-                            file.countLiveRows() == importedRowCount ? FileState.REMOVED_AFTER_CORRECTION : null));
+                    return withEdits(
+                            file.countLiveRows() == importedRowCount
+                                    ? changed.withRecordedState(fileId, FileState.REMOVED_AFTER_CORRECTION)
+                                            .withCorrectedDigest(fileId, digest)
+                                    : changed.withRecordedState(fileId, null));
                 })
                 .orElse(this);
     }
@@ -315,23 +319,10 @@ public record DatasetInput(
         // Without its recorded state, a file counts as deleted, and accepts no corrected version.
         for (Map.Entry<Long, FileState> file : examined.edits.recordedStates().entrySet()) {
             if (file.getValue() == FileState.REMOVED_AFTER_CORRECTION && !examinedIds.contains(file.getKey())) {
-                changed = changed.withRecordedState(file.getKey(), null);
+                changed = changed.withRecordedState(file.getKey(), null).withCorrectedDigest(file.getKey(), null);
             }
         }
         return withEdits(changed);
-    }
-
-    /** Records that the files from {@code fileId} on are read with the columns {@code keys}. */
-    DatasetInput recordColumns(long fileId, List<String> keys) {
-        return hasColumnsSince(fileId, keys)
-                ? this
-                : withEdits(edits.withLatestColumns(new FileColumnKeys(fileId, keys)));
-    }
-
-    /** Returns whether all column digests from file {@code fileId} on are known to cover the columns {@code keys}. */
-    boolean hasColumnsSince(long fileId, List<String> keys) {
-        FileColumnKeys latest = edits.latestColumns();
-        return latest != null && latest.firstFileId() <= fileId && latest.keys().equals(keys);
     }
 
     /** Returns whether {@code fileId} names a present or removed file. The ids up to {@code numberFloor} have a gap. */

@@ -190,6 +190,7 @@ public final class EditCommands {
                     continue;
                 }
                 edits = corrected == null ? edits.withDeletedRows(inputFile) : edits.withEditedFile(inputFile);
+                edits = edits.withCorrectedDigest(inputFile.id(), null);
                 files.add(inputFile.withChunks(inputFile.chunks().stream()
                         .map(chunk -> Optional.ofNullable(matchesByChunk.get(chunk.blobName()))
                                 .map(match -> match.applyTo(chunk, edit))

@@ -31,7 +31,6 @@ final class FileAdmission {
     private final List<PendingFile> skippedFiles = new ArrayList<>();
     private final List<MatchedFile> matchedFiles = new ArrayList<>();
     private final DatasetInput input;
-    private final List<String> columnKeys;
 
     /**
      * Whether a skipped file is attributed to a copy with rows, if there is one, and whether the path of an erased file is held.
@@ -42,7 +41,6 @@ final class FileAdmission {
     /** Throws if a file of the complete import {@code source} conflicts with those of {@code states}. */
     FileAdmission(FileStates states, Import source, boolean usesLevel2Rules) {
         this.input = states.getInput();
-        this.columnKeys = FileColumnKeys.listKeys(source);
         this.usesLevel2Rules = usesLevel2Rules;
         this.source = source;
         List<PendingFile> files = PendingFile.listFiles(source);
@@ -93,22 +91,9 @@ final class FileAdmission {
         skippedFiles.stream()
                 .flatMap(file -> Stream.concat(file.rows().stream(), file.labels().stream()))
                 .forEach(part -> editor.removeBlob(part.blobName()));
-        boolean recordsColumns = usesLevel2Rules
-                && appendedFiles.stream().anyMatch(file -> identifyFile(file).columnDigest() != null);
-        return (recordsColumns ? recordColumns() : input)
-                .removeFiles(replacedFileIds, editor.getNextId())
+        return input.removeFiles(replacedFileIds, editor.getNextId())
                 .recordRemovals(replacedFileIds)
                 .appendFiles(appendedFiles, editor.getNextId());
-    }
-
-    private DatasetInput recordColumns() {
-        DatasetInput recorded = input;
-        long fileId = input.lastFileId();
-        for (PendingFile file : appendedFiles) {
-            fileId++;
-            recorded = recorded.recordColumns(fileId, FileColumnKeys.appendExtension(columnKeys, file.name()));
-        }
-        return recorded;
     }
 
     /** Returns the identity that {@code file} has if it is appended next. */
@@ -239,13 +224,12 @@ final class FileAdmission {
         return hasSameVectors(file, held) && (!hasColumns(file) || (hasColumns(held) && hasSameColumns(file, held)));
     }
 
-    /** Another column digest shows a correction only if the bytes differ too, and both files are known to be read with the same columns and format. */
+    /** Returns whether {@code file} has exactly the values with which {@code removed} was removed. Other differences show no correction. */
     private boolean isCorrectedCopy(FileIdentity file, FileIdentity removed) {
         return removed.acceptsCorrectedCopy()
-                && input.hasColumnsSince(removed.id(), FileColumnKeys.appendExtension(columnKeys, file.name()))
                 && file.columnDigest() != null
-                && !isCopy(file, removed)
-                && !hasSameBytes(file, removed);
+                && file.columnDigest().equals(input.edits().correctedDigests().get(removed.id()))
+                && !isCopy(file, removed);
     }
 
     private static boolean hasSameBytes(FileIdentity file, FileIdentity known) {

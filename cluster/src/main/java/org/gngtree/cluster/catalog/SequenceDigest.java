@@ -80,14 +80,14 @@ public final class SequenceDigest {
     }
 
     /** Appends {@code rowCount} rows that have {@code digest}. */
-    void addRows(String digest, int rowCount) {
+    public void addRows(String digest, int rowCount) {
         for (int index = 0; index < sums.length; index++) {
             long sum = HexFormat.fromHexDigitsToLong(digest, index * DIGITS_PER_SUM, (index + 1) * DIGITS_PER_SUM);
             sums[index] = multiplyAndAdd(sums[index], computePower(POINTS[index], rowCount), sum);
         }
     }
 
-    String formatDigest() {
+    public String formatDigest() {
         return Arrays.stream(sums).mapToObj(HexFormat.of()::toHexDigits).collect(Collectors.joining());
     }
 

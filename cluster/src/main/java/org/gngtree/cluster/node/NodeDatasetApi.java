@@ -28,12 +28,14 @@ import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.erasure.FileRegrouper;
+import org.gngtree.cluster.ingest.CorrectedFileDigester;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.monitor.TreeBrowser;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.LostEdits;
 import org.gngtree.cluster.verify.VersionVerifier;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +51,16 @@ final class NodeDatasetApi implements DatasetApi {
     private final VersionLoader versionLoader;
     private final TreeBrowser treeBrowser;
     private final EditCache edits;
+    private final CorrectedFileDigester digester;
 
     NodeDatasetApi(
             NodeContext node,
             VersionVerifier verifier,
             VersionLoader versionLoader,
             TreeBrowser treeBrowser,
-            EditCache edits) {
+            EditCache edits,
+            BlobTransfer transfer) {
+        this.digester = new CorrectedFileDigester(node, transfer, edits);
         this.edits = edits;
         this.node = node;
         this.catalogClient = node.catalogClient();
@@ -197,8 +202,11 @@ final class NodeDatasetApi implements DatasetApi {
                         .anyMatch(file -> file.identity().state() == FileState.CORRECTED));
         boolean recordsCorrection =
                 correctedInput.isPresent() && catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
-        Function<String, Command> commandFactory =
-                key -> new DatasetCommands.RemoveFile(key, dataset, fileId, true, recordsCorrection ? true : null);
+        DatasetCommands.CorrectedDigest digest = recordsCorrection
+                ? digester.computeDigest(catalog, dataset, fileId).orElse(null)
+                : null;
+        Function<String, Command> commandFactory = key ->
+                new DatasetCommands.RemoveFile(key, dataset, fileId, true, recordsCorrection ? true : null, digest);
         Object[] parameters = {"remove-file", dataset, fileId};
         if (!recordsCorrection
                 && correctedInput

@@ -70,7 +70,7 @@ class LegacyImportRulesTest {
     void releasedEntriesRestoreRemovedFiles() {
         commitImport(storeFile(false));
         fixture.commitBuild();
-        fixture.applyCommand(new DatasetCommands.RemoveFile(fixture.createKey(), "d", 1, null, null));
+        fixture.applyCommand(new DatasetCommands.RemoveFile(fixture.createKey(), "d", 1, null, null, null));
 
         commitImport(storeFile(false));
         fixture.commitBuild();
