@@ -98,9 +98,6 @@ class UnexaminedRowsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K1042: an edit file identifies the source of a lost import only by its bytes",
-            withExceptions = AssertionError.class)
     void reencodedSourceOfALostImportDoesNotUndoItsDeletion() {
         scenario.scripted.runUnchecked(() -> {
             loseImport(true);
@@ -112,9 +109,6 @@ class UnexaminedRowsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K1042: a lost import that no lost edit has matched leaves no record",
-            withExceptions = AssertionError.class)
     void sourceOfALostImportDoesNotUndoADeletionAfterTheRestore() {
         scenario.scripted.runUnchecked(() -> {
             loseImport(false);

@@ -29,7 +29,7 @@ import org.pcollections.TreePMap;
  * @param decidedOwnerIds the further owners of decided edit files, the origins of their corrections, and the owners of the repetitions. Null
  *     until a decision at feature level 2
  * @param correctedDigests by file id, the column digest of the values with which a file in {@link FileState#REMOVED_AFTER_CORRECTION} was removed
- * @param lostContentHashes identify the files of lost imports that have edited rows. Null until a decision at feature level 2 finds one
+ * @param lostContentHashes identify the files and chunks of lost imports that have edited rows. Null until a decision or an edit at feature level 2 finds one
  */
 public record DatasetEdits(
         List<Edit> edits,

@@ -51,7 +51,8 @@ public final class ExportCommands {
                             current.partCount(),
                             current.fileCount(),
                             TreePMap.fromSortedMap(current.parts()).plusAll(parts),
-                            TreePMap.fromSortedMap(current.files()).plusAll(files)))));
+                            TreePMap.fromSortedMap(current.files()).plusAll(files),
+                            current.lostContentHashes()))));
             return 0;
         }
     }

@@ -1,16 +1,20 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** What the import of a restore records of its manifest. {@code parts} and {@code files} are by index, and arrive in batches. */
@@ -19,7 +23,10 @@ public record Restoration(
         int partCount,
         int fileCount,
         SortedMap<Integer, ExportedPart> parts,
-        SortedMap<Integer, ExportedFile> files) {
+        SortedMap<Integer, ExportedFile> files,
+
+        @SinceLevel(FeatureLevels.LEVEL_2) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        SortedSet<Long> lostContentHashes) {
     public Restoration {
         parts = TreePMap.fromSortedMap(parts);
         files = TreePMap.fromSortedMap(files);
@@ -45,7 +52,7 @@ public record Restoration(
         Dataset dataset = editor.createDataset(source.dataset(), source.dimension());
         List<InputFile> presentFiles = new ArrayList<>();
         List<FileIdentity> removedFiles = new ArrayList<>();
-        DatasetEdits edits = DatasetEdits.NONE;
+        DatasetEdits edits = DatasetEdits.NONE.addLostContents(lostContentHashes);
         long fileId = dataset.input().lastFileId();
         int firstPart = 0;
         NavigableMap<Integer, List<MergedFile>> mergedFilesByPart = new TreeMap<>();

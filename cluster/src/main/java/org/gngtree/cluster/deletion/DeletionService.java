@@ -114,13 +114,14 @@ public final class DeletionService {
                     new UnexaminedFiles(recovery, applies ? EditScope.uniteScopes(lostSections) : EditScope.NONE);
             unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
             unexaminedRowCount = unexamined.countDeletedRows(key);
-            revision = applies ? recovery.repeatDeletions(deletedIds, key) : Optional.empty();
+            SortedSet<Long> lostHashes = unexamined.listLostContents();
+            revision = applies ? recovery.repeatDeletions(deletedIds, lostHashes, key) : Optional.empty();
             recovery.recordErasedRows(chunks, lostSections, applies, key);
             recovery.commitDecision(
                     catalog,
                     lostSections,
-                    applies ? recovery.repeatCorrections(orphaned, lostSections, key) : Optional.empty(),
-                    unexamined.listLostContents());
+                    applies ? recovery.repeatCorrections(orphaned, lostSections, lostHashes, key) : Optional.empty(),
+                    lostHashes);
         } catch (ApiException error) {
             // An edit cannot read the rows of a lost chunk.
             throw missingRows.orElse(error);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -30,6 +31,7 @@ import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.lease.EditAcknowledger;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.LostEdits;
@@ -47,13 +49,16 @@ public final class EditCommitter {
     final EditFileRestorer restorer;
     private final NodeContext node;
     private final CatalogClient catalogClient;
+    private final LostImportGuard lostImportGuard;
 
-    public EditCommitter(NodeContext node, BlobStore store, BlobReplicator replicator, EditCache edits) {
+    public EditCommitter(
+            NodeContext node, BlobStore store, BlobReplicator replicator, EditCache edits, OrphanService orphans) {
         this.node = node;
         this.catalogClient = node.catalogClient();
 
         this.edits = edits;
         matcher = new RowMatcher(node, store, edits);
+        lostImportGuard = new LostImportGuard(catalogClient, orphans);
         rewriter = new EditRewriter(node, replicator);
         restorer = new EditFileRestorer(matcher, edits, replicator);
     }
@@ -105,7 +110,15 @@ public final class EditCommitter {
             String dataset, Filter filter, String key, ClientRequest request, Function<Catalog, Plan> planner) {
         OpenImportGuard guard = new OpenImportGuard(node, matcher);
         return commitEdit(
-                dataset, key, request, planner, catalog -> guard.abortMatchingImports(catalog, dataset, filter), true);
+                dataset,
+                key,
+                request,
+                planner,
+                catalog -> {
+                    lostImportGuard.recordMatchingChunks(catalog, dataset, filter);
+                    return guard.abortMatchingImports(catalog, dataset, filter);
+                },
+                true);
     }
 
     /** {@code preparation} runs before each commit of a new plan, and returns false if its catalog is outdated. See {@link #commitPlan} for {@code isFiltered}. */
@@ -243,7 +256,11 @@ public final class EditCommitter {
                             : plan.corrections.stream()
                                     .map(correction -> new EditSection(ownerId, 0, correction.pendingIds(), correction))
                                     .toList());
-            sections.set(0, sections.getFirst().withScope(EditScope.fromEdit(catalog, dataset.input(), ids)));
+            sections.set(
+                    0,
+                    sections.getFirst()
+                            .withScope(EditScope.fromEdit(catalog, dataset.input(), ids)
+                                    .addHashes(plan.lostContentHashes)));
             return catalogClient.submitCommand(wrapper.apply(withoutRows.withRows(
                     rewriter.storeFile(ownerId, withoutRows.datasetKey(), sections),
                     plan.matches.stream().map(RowMatcher.LiveMatch::rows).toList(),
@@ -272,19 +289,28 @@ public final class EditCommitter {
                 awaitEdit(dataset, revision));
     }
 
-    /** The rows of one edit, and their {@code corrections}, which a deletion lacks. */
-    record Plan(List<RowMatcher.LiveMatch> matches, List<EditSection.Correction> corrections) {
+    /**
+     * The rows of one edit, and their {@code corrections}, which a deletion lacks.
+     *
+     * @param lostContentHashes those of the lost edits that it repeats, whose files can be purged before the next restore
+     */
+    record Plan(
+            List<RowMatcher.LiveMatch> matches, List<EditSection.Correction> corrections, Set<Long> lostContentHashes) {
         static final Plan NONE = createDeletion(List.of());
+
+        Plan(List<RowMatcher.LiveMatch> matches, List<EditSection.Correction> corrections) {
+            this(matches, corrections, Set.of());
+        }
 
         static Plan createDeletion(List<RowMatcher.LiveMatch> matches) {
             return new Plan(matches, List.of());
         }
 
         /**
-         * Adds {@code rowCount} rows that no listed chunk has, such as those of a lost import. The edit then counts them as pending until
+         * Adds {@code rowCount} rows that no listed chunk has, such as those of the lost imports with {@code contentHashes}. The edit then counts them as pending until
          * the orphaned files are purged.
          */
-        Plan withUnlistedRows(long rowCount) {
+        Plan withUnlistedRows(long rowCount, Set<Long> contentHashes) {
             if (rowCount <= 0) {
                 return this;
             }
@@ -295,7 +321,8 @@ public final class EditCommitter {
                                     Stream.of(new RowMatcher.LiveMatch(
                                             rows, IdSet.fromIds().toBytes())))
                             .toList(),
-                    corrections);
+                    corrections,
+                    contentHashes);
         }
 
         long countRows() {

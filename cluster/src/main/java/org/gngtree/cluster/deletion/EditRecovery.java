@@ -201,7 +201,7 @@ record EditRecovery(
     }
 
     /** Deletes {@code ids} in one edit. Returns the revision of the first attempt with {@code key} that did. */
-    Optional<Long> repeatDeletions(IdSet ids, String key) {
+    Optional<Long> repeatDeletions(IdSet ids, Set<Long> lostContentHashes, String key) {
         if (ownerIds.isEmpty()) {
             return EditCommitter.findRevision(node.getCatalog(), dataset, key);
         }
@@ -213,7 +213,7 @@ record EditRecovery(
             }
             IdSet liveIds = ids.subtractSet(committer.edits.loadReadableIds(listed.edits()));
             EditCommitter.Plan plan = EditCommitter.Plan.createDeletion(committer.findMatches(catalog, dataset, ids));
-            return plan.withUnlistedRows(liveIds.countIds() - plan.countRows());
+            return plan.withUnlistedRows(liveIds.countIds() - plan.countRows(), lostContentHashes);
         };
         long revision = committer.commitEdit(dataset, key, request, planner);
         // An earlier or concurrent attempt may have used the key for fewer files.
@@ -227,7 +227,8 @@ record EditRecovery(
      * Commits the corrections among {@code sections} as one edit, and returns the owner id of its file. Those without values are in the
      * column files of the lost compactions.
      */
-    Optional<Long> repeatCorrections(OrphanedEdits orphaned, List<EditSection> sections, String key) {
+    Optional<Long> repeatCorrections(
+            OrphanedEdits orphaned, List<EditSection> sections, Set<Long> lostContentHashes, String key) {
         List<EditSection> lostSections = sections.stream()
                 .filter(section -> section.correction() != null)
                 .toList();
@@ -266,7 +267,7 @@ record EditRecovery(
                                     ? List.of(new EditSection.Correction(ids, new TreeMap<>()))
                                     : corrections)
                     .withUnlistedRows(
-                            lostIds.countIds() - lostIds.selectChunks(chunks).countIds());
+                            lostIds.countIds() - lostIds.selectChunks(chunks).countIds(), lostContentHashes);
         });
         return node.getCatalog()
                 .requireDataset(dataset)
@@ -306,7 +307,7 @@ record EditRecovery(
                     request,
                     catalog -> isDecided(catalog.requireDataset(dataset).input().edits())
                             ? EditCommitter.Plan.NONE
-                            : EditCommitter.Plan.NONE.withUnlistedRows(rowCount));
+                            : EditCommitter.Plan.NONE.withUnlistedRows(rowCount, Set.of()));
         }
     }
 

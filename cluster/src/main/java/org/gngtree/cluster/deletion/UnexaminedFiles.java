@@ -36,8 +36,7 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
         NavigableSet<Long> hashes = new TreeSet<>(scope.contentHashes());
         if (!hashes.isEmpty()) {
             recovery.node().getCatalog().requireDataset(recovery.dataset()).input().listIdentities().stream()
-                    .flatMap(file -> Stream.ofNullable(file.fingerprint()))
-                    .map(EditScope::hashContents)
+                    .flatMap(file -> EditScope.listHashes(file).stream())
                     .forEach(hashes::remove);
         }
         return hashes;
@@ -141,8 +140,7 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
             FileIdentity identity = member.identity();
             if (scope.missedFileIds().containsId(identity.id())
                     || (identity.id() > catalog.computeNumberFloor()
-                            && identity.fingerprint() != null
-                            && scope.contentHashes().contains(EditScope.hashContents(identity.fingerprint())))) {
+                            && EditScope.listHashes(identity).stream().anyMatch(scope.contentHashes()::contains))) {
                 for (Chunk chunk : file.chunks()) {
                     ranges.add(new Range(
                             identity,

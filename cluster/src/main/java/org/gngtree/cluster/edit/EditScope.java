@@ -3,6 +3,7 @@ package org.gngtree.cluster.edit;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -17,7 +18,7 @@ import org.gngtree.cluster.config.FeatureLevels;
  * What the ids of an edit do not tell a restored catalog about the imported files. See journal/K1041-rows-that-a-lost-edit-lacks.md.
  *
  * @param missedFileIds the files that were removed and dropped before the edit, so that it could not examine them
- * @param contentHashes the {@link #hashContents} of the files with an edited row
+ * @param contentHashes the {@link #listHashes} of the files with an edited row
  */
 public record EditScope(IdSet missedFileIds, SortedSet<Long> contentHashes) {
     public static final EditScope NONE = new EditScope(IdSet.fromIds(), Collections.emptySortedSet());
@@ -35,8 +36,7 @@ public record EditScope(IdSet missedFileIds, SortedSet<Long> contentHashes) {
                                 file.chunks().getLast().getLastId()))
                         .flatMap(file -> input.listMergedFiles(file).stream())
                         .filter(file -> ids.intersectsRange(file.firstRowId(), file.findEndRowId() - 1))
-                        .flatMap(file -> Stream.ofNullable(file.identity().fingerprint()))
-                        .map(EditScope::hashContents)
+                        .flatMap(file -> listHashes(file.identity()).stream())
                         .collect(Collectors.toCollection(TreeSet::new)));
     }
 
@@ -48,6 +48,19 @@ public record EditScope(IdSet missedFileIds, SortedSet<Long> contentHashes) {
                 sections.stream()
                         .flatMap(section -> section.scope().contentHashes.stream())
                         .collect(Collectors.toCollection(TreeSet::new)));
+    }
+
+    public EditScope addHashes(Set<Long> hashes) {
+        SortedSet<Long> allHashes = new TreeSet<>(contentHashes);
+        allHashes.addAll(hashes);
+        return new EditScope(missedFileIds, allHashes);
+    }
+
+    /** Returns the hashes of the bytes and of the vectors of {@code file}, as far as they are known. A re-encoded copy shares the second. */
+    public static List<Long> listHashes(FileIdentity file) {
+        return Stream.concat(Stream.ofNullable(file.fingerprint()), Stream.ofNullable(file.vectorDigest()))
+                .map(EditScope::hashContents)
+                .toList();
     }
 
     /** Returns 64 bits of the SHA-256 of {@code fingerprint} without its read options. */

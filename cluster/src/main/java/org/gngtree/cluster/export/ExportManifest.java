@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
@@ -29,6 +30,7 @@ import tools.jackson.core.JacksonException;
  *
  * @param exportTag is also in the name of each part
  * @param seed with {@code leafSize}, the parameters of the latest version, if there is one; a restore does not use them
+ * @param lostContentHashes see {@link org.gngtree.cluster.catalog.DatasetEdits#lostContentHashes}
  */
 @JsonIgnoreProperties(ExportManifest.DIGEST_FIELD)
 record ExportManifest(
@@ -42,7 +44,8 @@ record ExportManifest(
         @Nullable Long seed,
         @Nullable Integer leafSize,
         List<ExportedPart> parts,
-        List<ExportedFile> files) {
+        List<ExportedFile> files,
+        @Nullable SortedSet<Long> lostContentHashes) {
     static final int FORMAT_INITIAL = 1;
     static final int FORMAT_FILE_STATES = 2;
     static final Pattern DIGEST_PATTERN = Pattern.compile("[0-9a-f]{64}");
@@ -61,9 +64,12 @@ record ExportManifest(
         return String.format(Locale.ROOT, "part-%07d-%s.parquet", index, exportTag);
     }
 
-    /** Returns the lowest format that can describe {@code schema} and {@code files}, so that earlier releases restore what they can. */
-    static int selectFormat(DatasetSchema schema, List<ExportedFile> files) {
-        return schema.columnLengths() != null || files.stream().anyMatch(file -> file.state() != null)
+    /** Returns the lowest format that can describe the arguments, so that earlier releases restore what they can. */
+    static int selectFormat(
+            DatasetSchema schema, List<ExportedFile> files, @Nullable SortedSet<Long> lostContentHashes) {
+        return lostContentHashes != null
+                        || schema.columnLengths() != null
+                        || files.stream().anyMatch(file -> file.state() != null)
                 ? FORMAT_FILE_STATES
                 : FORMAT_INITIAL;
     }

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -123,9 +124,10 @@ public final class ExportService {
         if (catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
             files = ExportSnapshot.addStates(files, edits.createFileStates(current.input()));
         }
+        SortedSet<Long> lostHashes = current.input().edits().lostContentHashes();
         return RequestMemory.holdResult(
                 new ExportManifest(
-                                ExportManifest.selectFormat(snapshot.schema(), files),
+                                ExportManifest.selectFormat(snapshot.schema(), files, lostHashes),
                                 tag,
                                 dataset,
                                 snapshot.pin().revision(),
@@ -135,7 +137,8 @@ public final class ExportService {
                                 build.map(Build.Specification::seed).orElse(null),
                                 build.map(Build.Specification::leafSize).orElse(null),
                                 parts,
-                                files)
+                                files,
+                                lostHashes)
                         .toBytes(),
                 bytes -> bytes.length);
     }

@@ -130,7 +130,8 @@ public final class RestoreService {
                 manifest.parts().size(),
                 manifest.files().size(),
                 new TreeMap<>(),
-                new TreeMap<>());
+                new TreeMap<>(),
+                manifest.lostContentHashes());
         Import opened = ingest.imports()
                 .openImport(
                         request,

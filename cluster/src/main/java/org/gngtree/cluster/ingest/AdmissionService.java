@@ -13,7 +13,9 @@ import org.gngtree.api.FileIdentity;
 import org.gngtree.api.MatchedFile;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.DatasetInput;
 import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditScope;
 import org.jspecify.annotations.Nullable;
@@ -51,16 +53,42 @@ public final class AdmissionService {
             boolean wasAborted = editedContents.contains(contents);
             if (!heldContents.contains(contents)
                     && (wasAborted || lostHashes.contains(EditScope.hashContents(fingerprint)))) {
-                throw new ApiException(
-                        ErrorCode.CONFLICT,
-                        name + ": a deletion or correction has matched rows of this file"
-                                + (wasAborted
-                                        ? " while it was being imported, and has aborted that import"
-                                        : ", and a restore has lost its import")
-                                + ". Edit those rows in the file. To append them nevertheless, "
-                                + FileIdentity.FORCED_IMPORT_ADVICE);
+                throw createEditedError(name, wasAborted);
             }
         });
+    }
+
+    /** Like {@link #checkEditedFiles}, by the stored rows of the complete import {@code source}, which a re-encoded file has too. */
+    private static void checkLostRows(DatasetInput input, Import source, Set<Long> lostHashes) {
+        List<FileIdentity> lostFiles = source.listCheckedFiles().stream()
+                .map(InputFile::toIdentity)
+                .filter(file -> EditScope.listHashes(file).stream().anyMatch(lostHashes::contains)
+                        || file.chunks().stream()
+                                .anyMatch(
+                                        chunk -> lostHashes.contains(Long.parseUnsignedLong(chunk.rowChecksum(), 16))))
+                .toList();
+        if (lostFiles.isEmpty()) {
+            return;
+        }
+        Set<Long> heldHashes = input.listIdentities().stream()
+                .filter(file -> !file.removed())
+                .flatMap(file -> EditScope.listHashes(file).stream())
+                .collect(Collectors.toSet());
+        for (FileIdentity file : lostFiles) {
+            if (EditScope.listHashes(file).stream().noneMatch(heldHashes::contains)) {
+                throw createEditedError(file.name(), false);
+            }
+        }
+    }
+
+    private static ApiException createEditedError(String name, boolean wasAborted) {
+        return new ApiException(
+                ErrorCode.CONFLICT,
+                name + ": a deletion or correction has matched rows of this file"
+                        + (wasAborted
+                                ? " while it was being imported, and has aborted that import. Edit those rows in the file. To append them nevertheless, "
+                                : ", and a restore has lost its import. Omit those rows from the file. To append them with corrected values, or nevertheless, ")
+                        + FileIdentity.FORCED_IMPORT_ADVICE);
     }
 
     /** Throws if a file of the open import {@code source} conflicts with the dataset. Leaves an incomplete import to the command. */
@@ -70,9 +98,11 @@ public final class AdmissionService {
                 && source.options().restoration() == null
                 && source.chunks().size() == chunkCount) {
             source.computeDatasetSchema(catalog);
-            if (source.state() == Import.State.OPEN && target.input().edits().lostContentHashes() != null) {
+            Set<Long> lostHashes = target.input().edits().lostContentHashes();
+            if (source.state() == Import.State.OPEN && lostHashes != null) {
                 // The import can have begun before the decision.
                 checkEditedFiles(catalog, source);
+                checkLostRows(target.input(), source, lostHashes);
             }
             source.checkAdmission(edits.createFileStates(target.input()));
         }

@@ -186,7 +186,7 @@ public final class ClusterNode {
         adoption = new ClusterAdoption(node, log);
         queryCounters = new QueryCounters(self.name());
         QueryService queries = new QueryService(node, catalogReader, manifests, rows.getInputRows(), edits);
-        EditCommitter editCommitter = new EditCommitter(node, store, replicator, edits);
+        EditCommitter editCommitter = new EditCommitter(node, store, replicator, edits, orphanService);
         tokens = new NodeTokenApi(node, readLease);
         IngestServices ingest = IngestServices.create(
                 node,

@@ -15,6 +15,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.core.attributes.ColumnFile;
 import org.gngtree.core.attributes.ColumnSet;
+import org.gngtree.core.attributes.RowFilter;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.rows.RowFile;
@@ -54,6 +55,17 @@ final class OrphanReader {
             page = readRows(source, name, firstRow);
             firstRow += page.rows().size();
         } while (firstRow < page.rowCount());
+    }
+
+    /** Returns whether a row of the column file {@code name} passes {@code filter}. */
+    static boolean hasMatchingRow(ByteSource source, String name, RowFilter filter) throws IOException {
+        ColumnFile file = new ColumnFile(source, name);
+        try {
+            return !filter.selectRows(file).isEmpty();
+        } catch (IllegalArgumentException _) {
+            // A column has another type than in the filter, so the file is from another dataset.
+            return false;
+        }
     }
 
     /** A row that a partial chunk lacks has no vector. */

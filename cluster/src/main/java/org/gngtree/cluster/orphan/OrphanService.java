@@ -9,9 +9,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,18 +26,22 @@ import org.gngtree.api.OrphanedRows;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.column.ChunkColumnService;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.DeletedDatasetEdits;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.UnknownWorkers;
+import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.RequestContext;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.OrphanedFiles;
+import org.gngtree.core.attributes.RowFilter;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, reads and purges the {@link OrphanedFiles} of all nodes. Each request names the history for which it is meant. */
@@ -47,6 +53,14 @@ public final class OrphanService implements OrphanApi {
             "orphan.read", RpcMethod.Purpose.REPLICATION, TIMEOUT, ReadRequest.class, OrphanedRows.class);
     private static final RpcMethod<PurgeRequest, Boolean> PURGE =
             RpcMethod.define("orphan.purge", RpcMethod.Purpose.CONTROL, TIMEOUT, PurgeRequest.class, Boolean.class);
+    /** Needs feature level 2. */
+    private static final RpcMethod<FilterRequest, FilterReply> FILTER = RpcMethod.define(
+            "orphan.filter",
+            RpcMethod.Purpose.LARGE_QUERY,
+            RpcMethod.LONG_TIMEOUT,
+            FilterRequest.class,
+            FilterReply.class);
+
     private static final int NODE_CONCURRENCY = 32;
 
     final BlobTransfer transfer;
@@ -63,6 +77,8 @@ public final class OrphanService implements OrphanApi {
         node.rpc().registerHandler(LIST, this::listLocalFiles);
         node.rpc().registerHandler(READ, this::readLocalRows);
         node.rpc().registerHandler(PURGE, this::purgeLocalFiles);
+        node.rpc().registerHandler(FILTER, this::filterLocalFiles);
+        new ReplyAdmission(node.memory(), node.rpc()).holdRequests(FILTER, ChunkColumnService.FILTER_COPY_COUNT);
         OrphanedEdits.registerHandler(node, store);
     }
 
@@ -112,7 +128,7 @@ public final class OrphanService implements OrphanApi {
                         .filter(name -> BlobNames.getOwnerId(name) == ownerId)
                         .collect(Collectors.toCollection(TreeSet::new)));
         PurgeRequest request = new PurgeRequest(catalog.findHistoryId(), catalog.revision(), ownerId);
-        callNodes(catalog.members().keySet(), PURGE, request);
+        callNodes(catalog.members().keySet(), NODE_CONCURRENCY, PURGE, request);
         return listOrphanedFiles();
     }
 
@@ -124,19 +140,43 @@ public final class OrphanService implements OrphanApi {
         });
     }
 
-    /** Returns the files of those of {@code nodeNames} that reply. */
-    SortedMap<String, NodeFiles> collectFiles(Catalog catalog, Collection<String> nodeNames) {
-        return callNodes(nodeNames, LIST, catalog.findHistoryId());
+    /** Returns the row checksums of the imported chunks with a row that passes {@code filter}, among the files of the workers that reply. */
+    public SortedSet<Long> listMatchingChecksums(Catalog catalog, RowFilter filter) {
+        FilterRequest request = new FilterRequest(catalog.findHistoryId(), filter.toBytes());
+        List<String> workers = catalog.listWorkers();
+        int concurrency =
+                RequestMemory.callWithCurrent(node.memory(), memory -> memory.computeCallLimit(request.filter.length));
+        Set<String> positions =
+                callNodes(workers, Math.min(NODE_CONCURRENCY, concurrency), FILTER, request).values().stream()
+                        .flatMap(reply -> reply.columnFileNames.stream())
+                        .map(OrphanService::formatPosition)
+                        .collect(Collectors.toSet());
+        // The two files of a chunk have different holders.
+        return collectFiles(catalog, positions.isEmpty() ? List.of() : workers).values().stream()
+                .flatMap(files -> files.sizes.keySet().stream())
+                .filter(name -> BlobKind.CHUNK.matchesName(name) && positions.contains(formatPosition(name)))
+                .map(BlobNames::getContentHash)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private <Q, R> SortedMap<String, R> callNodes(Collection<String> nodeNames, RpcMethod<Q, R> method, Q request) {
+    private static String formatPosition(String name) {
+        return BlobNames.getOwnerId(name) + "-" + BlobNames.getIndex(name);
+    }
+
+    /** Returns the files of those of {@code nodeNames} that reply. */
+    SortedMap<String, NodeFiles> collectFiles(Catalog catalog, Collection<String> nodeNames) {
+        return callNodes(nodeNames, NODE_CONCURRENCY, LIST, catalog.findHistoryId());
+    }
+
+    private <Q, R> SortedMap<String, R> callNodes(
+            Collection<String> nodeNames, int concurrency, RpcMethod<Q, R> method, Q request) {
         SortedMap<String, R> replies = new ConcurrentSkipListMap<>();
         node.tasks()
                 .mapParallel(
                         nodeNames.stream()
                                 .filter(name -> !node.catalogClient().hasHeartbeatTimedOut(name))
                                 .toList(),
-                        NODE_CONCURRENCY,
+                        concurrency,
                         name -> Tasks.tryAction(
                                 "Calling " + name,
                                 () -> replies.put(name, node.peers().callNode(name, method, request))));
@@ -165,6 +205,30 @@ public final class OrphanService implements OrphanApi {
                                 .filter(store.getTentativeEdits()::isTentative)
                                 .toList(),
                         orphans.listPurgedOwnerIds());
+    }
+
+    /** Skips the files of a compaction or a merge, whose checksums no source has, and unreadable ones, which have other replicas. */
+    private FilterReply filterLocalFiles(FilterRequest request) {
+        checkHistory(node.getCatalog(), request.historyId);
+        RowFilter filter = RowFilter.fromBytes(request.filter);
+        List<String> names = orphans.listSizes().keySet().stream()
+                .filter(name -> BlobKind.LABELS.matchesName(name)
+                        && BlobNames.findDatasetKey(name).isEmpty())
+                .toList();
+        Set<String> matchingNames = new ConcurrentSkipListSet<>();
+        node.tasks()
+                .mapParallel(
+                        names,
+                        node.scheduler().getCoreCount(),
+                        name -> Tasks.tryAction("Filtering " + name, () -> {
+                            if (store.readBlob(
+                                    name,
+                                    Scheduler.WorkClass.DISK,
+                                    source -> OrphanReader.hasMatchingRow(source, name, filter))) {
+                                matchingNames.add(name);
+                            }
+                        }));
+        return new FilterReply(List.copyOf(matchingNames));
     }
 
     private OrphanedRows readLocalRows(ReadRequest request) {
@@ -221,6 +285,10 @@ public final class OrphanService implements OrphanApi {
             return tentativeNames != null && tentativeNames.contains(name);
         }
     }
+
+    private record FilterRequest(String historyId, byte[] filter) {}
+
+    private record FilterReply(List<String> columnFileNames) {}
 
     private record ReadRequest(String fileName, int firstRow) {}
 

@@ -1,0 +1,134 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.DeletionScenario.DATASET;
+
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.ColumnValues;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.UpdateRequest;
+import org.gngtree.simulation.cluster.Client;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A restore loses two imports, and an edit concerns the first. Only the source of the second can be imported again. */
+class LostImportTest {
+    private static final int FILE_ROW_COUNT = 20;
+
+    private final UpgradableCluster upgradable = new UpgradableCluster();
+    private final DeletionScenario scenario =
+            new DeletionScenario(upgradable.scripted).setChunkRowCount(FILE_ROW_COUNT);
+    private final Client client = scenario.client;
+
+    @ParameterizedTest(name = "correction: {0}")
+    @ValueSource(booleans = {false, true})
+    void editAfterTheRestoreRefusesOnlyTheSourceThatItMatches(boolean isCorrection) {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.forceRecovery(importFiles(), List.of());
+            editPerson(isCorrection);
+            scenario.purgeOrphans();
+
+            checkSources();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1042: nothing is left of a lost import once its orphaned files are purged",
+            withExceptions = AssertionError.class)
+    void editAfterThePurgeRefusesTheSource() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.forceRecovery(importFiles(), List.of());
+            client.callWithRetries("row", api -> api.getRow(DATASET, 0));
+            scenario.purgeOrphans();
+            editPerson(false);
+
+            checkSources();
+        });
+    }
+
+    @Test
+    void datasetFromAnExportRefusesTheSource() {
+        scenario.scripted.runUnchecked(() -> {
+            loseEdit(false);
+            var export = scenario.exportDataset(() -> {});
+            client.runWithRetries("delete", api -> api.deleteDataset(DATASET, "delete"));
+            scenario.restoreDataset(DATASET, export);
+
+            checkSources();
+        });
+    }
+
+    @ParameterizedTest(name = "correction: {0}")
+    @ValueSource(booleans = {false, true})
+    void sourceIsRefusedAfterAPurgeAndASecondRestore(boolean isCorrection) {
+        scenario.scripted.runUnchecked(() -> {
+            Runnable restoreLog = loseEdit(isCorrection);
+            scenario.purgeOrphans();
+            scenario.forceRecovery(restoreLog, List.of());
+            scenario.recoverDeletions(true);
+
+            checkSources();
+        });
+    }
+
+    @Test
+    void reencodedSourceThatPrecedesTheDecisionBlocksIt() {
+        scenario.scripted.runUnchecked(() -> {
+            Runnable restoreLog = importFiles();
+            editPerson(false);
+            scenario.forceRecovery(restoreLog, List.of());
+            importCopy("edited.parquet", FILE_ROW_COUNT);
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContainingAll("edited.parquet", "imported again since the restore");
+        });
+    }
+
+    /** Returns the action that restores the backup, which has only the first file. */
+    private Runnable importFiles() {
+        scenario.importFile("kept.csv", 1, _ -> "p0");
+        Runnable restoreLog = scenario.cluster.backUpLog();
+        scenario.importFile("edited.csv", 1, row -> "p" + row % 2);
+        scenario.importFile("unedited.csv", 1, _ -> "p0");
+        return restoreLog;
+    }
+
+    private Runnable loseEdit(boolean isCorrection) {
+        Runnable restoreLog = importFiles();
+        editPerson(isCorrection);
+        scenario.forceRecovery(restoreLog, List.of());
+        scenario.recoverDeletions(true);
+        return restoreLog;
+    }
+
+    private void editPerson(boolean isCorrection) {
+        String key = scenario.createKey();
+        if (isCorrection) {
+            var request = new UpdateRequest(
+                    DeletionScenario.selectPersons("p1"), ColumnValues.fromMap(Map.of("person", "p2")), null);
+            client.callWithRetries("update", api -> api.submitUpdate(DATASET, request, key));
+        } else {
+            var request = new DeletionRequest(DeletionScenario.selectPersons("p1"), null);
+            client.callWithRetries("deletion", api -> api.submitDeletion(DATASET, request, key));
+        }
+    }
+
+    private void checkSources() {
+        assertThatThrownBy(() -> importCopy("edited.parquet", FILE_ROW_COUNT))
+                .hasMessageContainingAll("edited.parquet", "a restore has lost its import", "--allow-duplicates");
+        assertThat(importCopy("unedited.parquet", 2 * FILE_ROW_COUNT).rowCount())
+                .isEqualTo(2 * FILE_ROW_COUNT);
+    }
+
+    /** Imports the rows from {@code firstId} on with other bytes. */
+    private DatasetStatus importCopy(String name, long firstId) {
+        long importId = scenario.uploadFile(name, "bytes of " + name, firstId, 1, null, false);
+        return client.callWithRetries("commit", api -> api.commitImport(importId, 1));
+    }
+}
