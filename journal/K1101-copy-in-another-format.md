@@ -12,6 +12,6 @@
 
 **Cost.** The corrected version needs `--allow-duplicates`, which the refusal names, if it or a later file of the dataset has another extension.
 
-**Limit.** As before, nothing checks that the differences are the corrections. A copy with the same extension, in which another program has respelled a timestamp, is appended. Names without an extension count as one format.
+**Replaced.** A copy with the same extension and a respelled value was still appended. [K1023](K1023-corrected-copy-with-more-columns.md) now compares the values, and the record of extensions is gone.
 
-**Test.** `ReturningFileTest.copyInAnotherFormatIsNoCorrectedVersion`, which failed before. `copyWithARespelledValueIsNoCorrectedVersion` shows the limit, and is expected to fail.
+**Test.** `ReturningFileTest.copyInAnotherFormatIsNoCorrectedVersion`, which failed before.

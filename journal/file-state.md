@@ -13,7 +13,7 @@ false and their advice had no effect ([K714](K714-advice-for-edited-files.md)).
 | State | A copy is | Its vectors with other columns are |
 |---|---|---|
 | `present`, `corrected`, `partly_deleted` | Skipped | Refused |
-| `removed_after_correction` | Skipped | Appended, if the bytes differ too and [both have the same columns](K1023-corrected-copy-with-more-columns.md) |
+| `removed_after_correction` | Skipped | Appended, if they are [exactly the corrected values](K1023-corrected-copy-with-more-columns.md) |
 | `deleted` | Skipped | Refused |
 | `removed` | Appended | Appended |
 

@@ -30,5 +30,5 @@ one needs another trigger, and one keeps only its control, because its plan no l
 - Two replies of `erasure-status` had pending rows, but named no blocker: [K1115](K1115-erasure-status-omits-build.md).
 - After `node remove`, an edit stayed pending for 407 s across elections: [K1116](K1116-elections-restart-lease-wait.md).
 - `recover-deletions` once refused a dataset from an export for rows that no file lacked.
-- By reading: recorded refusals count towards the catalog's limit for seven days; the deleted ids of `verify` are not reserved; a purge and a second restore forget the hashes of lost files; a copied data directory keeps its id. The last one lets a worker move to a new disk without a trace of the old one, which is then one of the copies that [no erasure reaches](K607-erasure-limits.md#out-of-reach).
+- By reading: recorded refusals count towards the catalog's limit for seven days; the deleted ids of `verify` are not reserved; a copied data directory keeps its id. The last one lets a worker move to a new disk without a trace of the old one, which is then one of the copies that [no erasure reaches](K607-erasure-limits.md#out-of-reach).
 - A Python bound at midnight without a zone becomes a date, so `gt` and `lte` should misplace a row with a zone at exactly that time (by reading).
