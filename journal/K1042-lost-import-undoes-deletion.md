@@ -27,7 +27,8 @@ While workers report orphaned files, an edit without matches leaves a deletion o
 **Rejected.** Refusing every lost file after any edit, like a [removed one](K602-deletion-misses-rows.md). It needs no search, but would stop the import of all lost files, which is the ordinary step after a restore.
 Failing an edit while holders of orphaned files are down: an erasure would then depend on rows that no query serves.
 
-**Cost.** Eight more bytes per edited file in an edit file. While orphaned files exist, each filtered edit calls all workers, which read their orphaned columns, and waits for a paused one until it counts as down. That was not measured.
+**Cost.** Eight more bytes per edited file in an edit file. While orphaned files exist, each filtered edit calls all workers, which read their orphaned columns, and waits for a paused one until it counts as down.
+In the simulation, one deletion with and without the orphaned files of two small imports took 82 and 65 ms, and with a paused worker 8.7 and 8.6 s. Large ones were not measured.
 The corrected source of a lost import, and the files of `orphan export --include-deleted-rows`, need `--allow-duplicates` if they have the edited vectors. A [lost edit file](K844-lost-edit-file.md) of `--apply` with such hashes cannot be restored by repeating the edit.
 
 **Open.**

@@ -204,13 +204,7 @@ public final class ClusterNode {
                 tokens,
                 new NodeQueryApi(queries),
                 new CandidateService(node, queries),
-                new NodeDatasetApi(
-                        node,
-                        new VersionVerifier(node, store, edits, manifests, rows.getInputRows()),
-                        versionLoader,
-                        new TreeBrowser(node, catalogReader, manifests, shards),
-                        edits,
-                        transfer),
+                createDatasetApi(transfer, manifests, shards),
                 new NodeDeletionApi(node, editCommitter, orphanService, erasure.monitor()),
                 new NodeUpgradeApi(node),
                 new NodeBuildApi(node, readLease, profiler),
@@ -225,6 +219,16 @@ public final class ClusterNode {
                         new QueryStatisticsCollector(node, queryCounters),
                         coordinator));
         UpgradeInspector.registerHandler(node, featureLevels, api::getNodeStatus);
+    }
+
+    private NodeDatasetApi createDatasetApi(BlobTransfer transfer, ManifestCache manifests, ShardCache shards) {
+        return new NodeDatasetApi(
+                node,
+                new VersionVerifier(node, store, edits, manifests, rows.getInputRows()),
+                versionLoader,
+                new TreeBrowser(node, catalogReader, manifests, shards),
+                edits,
+                transfer);
     }
 
     /** Starts the node in the background. */
