@@ -1,6 +1,7 @@
 package org.gngtree.cluster.deletion;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -140,7 +141,7 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
             FileIdentity identity = member.identity();
             if (scope.missedFileIds().containsId(identity.id())
                     || (identity.id() > catalog.computeNumberFloor()
-                            && EditScope.listHashes(identity).stream().anyMatch(scope.contentHashes()::contains))) {
+                            && !Collections.disjoint(scope.contentHashes(), EditScope.listHashes(identity)))) {
                 for (Chunk chunk : file.chunks()) {
                     ranges.add(new Range(
                             identity,
