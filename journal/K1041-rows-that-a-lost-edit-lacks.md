@@ -26,4 +26,4 @@ A [lost edit file](K844-lost-edit-file.md) cannot be restored if some files were
 
 **Limit.** The scope needs feature level 2, both at the edit and in the restored catalog's decision if that is to refuse later imports.
 
-**Test.** `UnexaminedRowsTest.fileThatALostDeletionHasMissedIsNotServed`, of which all three cases failed before.
+**Test.** `UnexaminedRowsTest.fileThatALostDeletionHasMissedIsNotServed`, of which all three cases failed before. Its variant at feature level 1 is expected to fail.

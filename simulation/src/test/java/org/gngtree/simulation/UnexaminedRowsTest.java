@@ -91,6 +91,13 @@ class UnexaminedRowsTest {
     }
 
     @Test
+    @ExpectedToFail("K1041: at feature level 1, an edit file does not record the removed files that it has missed")
+    void fileThatALostDeletionHasMissedIsNotServedAtFeatureLevel1() {
+        upgradable.installLevel1();
+        fileThatALostDeletionHasMissedIsNotServed(false, true);
+    }
+
+    @Test
     @ExpectedToFail("K1042: at feature level 1, an edit file does not record the files that it concerns")
     void sourceOfALostImportDoesNotUndoItsDeletionAtFeatureLevel1() {
         upgradable.installLevel1();
