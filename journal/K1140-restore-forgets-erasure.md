@@ -12,6 +12,6 @@ After `--discard` they are the edited rows outside the chunks that still have th
 
 Counting the folded rows in the repeated correction was rejected: it does not cover `--discard`, and a later decision reads a repetition as proof that the pending values were applied.
 
-**Cost.** One more revision, and a pending count until the orphaned files are purged. `--discard` reads no rows, so it also counts those of a rewritten chunk that it serves again.
+**Cost.** One more revision, whose file needs its replicas also for `--discard`, and a pending count until the orphaned files are purged. `--discard` reads no rows, so it also counts those of a rewritten chunk that it serves again.
 
 **Tests.** `RestoredErasureTest.rewrittenRowsOfALostEditStayPending` and `discardedEditsWhoseRowsReturnAreNotPending`.

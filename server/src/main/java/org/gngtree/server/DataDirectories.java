@@ -68,6 +68,16 @@ final class DataDirectories implements Closeable {
         return paths;
     }
 
+    /** Calls {@link OrphanedFiles#markReplaced} if a directory is new, copied or omitted since the last call. */
+    void detectReplacement() throws IOException {
+        for (DataDirectory directory : directories) {
+            if (!Files.exists(directory.computeStampFile(directories.size()))) {
+                OrphanedFiles.markReplaced(openDisk());
+                directory.writeStamp(directories.size());
+            }
+        }
+    }
+
     Disk openDisk() throws IOException {
         List<Disk> disks = new ArrayList<>();
         for (Path path : listBlobDirectories()) {

@@ -9,6 +9,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -23,6 +25,7 @@ public final class DataDirectory implements Closeable {
     private static final String IDENTITY_FILE = "identity.json";
     private static final String LOCK_FILE = "node.lock";
     private static final String ID_PREFIX = "id-";
+    private static final String STAMP_PREFIX = "stamp-";
 
     private final Path path;
     private final FileChannel lockChannel;
@@ -105,6 +108,28 @@ public final class DataDirectory implements Closeable {
         }
         DurableFiles.syncPath(path);
         return parseId(file);
+    }
+
+    /**
+     * Returns the empty file that {@link #writeStamp} creates. Its name has the inode and the creation time of the lock file, which a copy
+     * of the directory does not keep, and the {@code directoryCount} of the node.
+     */
+    Path computeStampFile(int directoryCount) throws IOException {
+        Map<String, Object> attributes = Files.readAttributes(path.resolve(LOCK_FILE), "unix:ino,creationTime");
+        return path.resolve(STAMP_PREFIX
+                + Integer.toHexString(Objects.hash(
+                        attributes.get("ino"), String.valueOf(attributes.get("creationTime")), directoryCount)));
+    }
+
+    /** Replaces all stamps with the {@link #computeStampFile}. */
+    void writeStamp(int directoryCount) throws IOException {
+        for (Path file : DurableFiles.listDirectory(path)) {
+            if (file.getFileName().toString().startsWith(STAMP_PREFIX)) {
+                Files.delete(file);
+            }
+        }
+        Files.createFile(computeStampFile(directoryCount));
+        DurableFiles.syncPath(path);
     }
 
     private static String parseId(Path file) {

@@ -160,6 +160,9 @@ public final class NodeServer {
         MutualTls tls = tokens == null ? null : MutualTls.create(files.readCredentials(node.name()));
         HttpOptions.Security security =
                 tokens == null || tls == null ? null : new HttpOptions.Security(tls.getKeyManager(), tokens);
+        if (node.role() == NodeRole.WORKER) {
+            directories.detectReplacement();
+        }
         Disk disk = directories.openDisk();
         var scheduler = new SystemScheduler();
         var warmUp = new WorkerWarmUp(scheduler, directories.listBlobDirectories());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -59,6 +60,42 @@ class DataDirectoriesTest {
         SortedMap<String, String> paths = identifyDirectories("b", "copy");
 
         assertThat(paths).hasSize(2).isEqualTo(identifyDirectories("copy", "b"));
+    }
+
+    @Test
+    void newCopiedAndOmittedDirectoriesCountAsReplaced() throws IOException {
+        assertThat(detectReplacement("a")).as("a new directory").isTrue();
+        assertThat(detectReplacement("a")).isFalse();
+        Files.move(root.resolve("a"), root.resolve("b"));
+        assertThat(detectReplacement("b")).as("a renamed directory").isFalse();
+
+        try (Stream<Path> files = Files.walk(root.resolve("b"))) {
+            for (Path file : files.toList()) {
+                Files.copy(
+                        file,
+                        root.resolve("copy").resolve(root.resolve("b").relativize(file)),
+                        StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+        assertThat(detectReplacement("copy")).as("a copy").isTrue();
+        assertThat(detectReplacement("copy")).isFalse();
+
+        assertThat(detectReplacement("b", "c")).isTrue();
+        assertThat(detectReplacement("c", "b")).isFalse();
+        assertThat(detectReplacement("b")).as("an omitted directory").isTrue();
+    }
+
+    /** Returns whether the start has created a marker, and deletes it. */
+    private boolean detectReplacement(String... names) throws IOException {
+        try (DataDirectories directories = openDirectories(names)) {
+            directories.detectReplacement();
+            Disk disk = directories.openDisk();
+            List<String> markers = disk.listFiles();
+            for (String marker : markers) {
+                disk.deleteFile(marker);
+            }
+            return !markers.isEmpty();
+        }
     }
 
     private SortedMap<String, String> identifyDirectories(String... names) throws IOException {

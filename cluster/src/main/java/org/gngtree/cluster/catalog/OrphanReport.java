@@ -1,6 +1,7 @@
 package org.gngtree.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param uncopiedFileCount those of the files that no drain has copied to enough other workers
  * @param lastEditOwners the highest owner id of the edit files among them, by {@link Catalog#computeDatasetKey}
  * @param editOwners all these owner ids; null below feature level 2
+ * @param replacedDirectory true if the node has come with a new or copied data directory, which can lack the files of lost edits. Otherwise null,
+ *     as always below feature level 2
  */
 public record OrphanReport(
         String historyId,
@@ -24,9 +27,12 @@ public record OrphanReport(
         long byteCount,
         int uncopiedFileCount,
         SortedMap<String, Long> lastEditOwners,
-        @SinceLevel(FeatureLevels.LEVEL_2) @Nullable SortedMap<String, SortedSet<Long>> editOwners) {
+        @SinceLevel(FeatureLevels.LEVEL_2) @Nullable SortedMap<String, SortedSet<Long>> editOwners,
+
+        @SinceLevel(FeatureLevels.LEVEL_2) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        Boolean replacedDirectory) {
     /** Stands for a node that has joined a recovered cluster, until its first report. */
-    static final OrphanReport JOINED = new OrphanReport("", 0, 0, 0, Collections.emptySortedMap(), null);
+    static final OrphanReport JOINED = new OrphanReport("", 0, 0, 0, Collections.emptySortedMap(), null, null);
 
     /** Returns whether this is {@link #JOINED}. */
     @JsonIgnore

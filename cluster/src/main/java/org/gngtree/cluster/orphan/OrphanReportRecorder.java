@@ -59,7 +59,10 @@ public final class OrphanReportRecorder {
                 .filter(name -> !newReports.containsKey(name)
                         || !newReports.get(name).historyId().equals(catalog.findHistoryId()))
                 .toList();
-        boolean isWaiting = silentWorkers.size() >= catalog.findMinReplicaCount(1)
+        long replacedCount = newReports.values().stream()
+                .filter(report -> report.replacedDirectory() != null)
+                .count();
+        boolean isWaiting = silentWorkers.size() + replacedCount >= catalog.findMinReplicaCount(1)
                 && silentWorkers.stream()
                         .anyMatch(name -> !catalog.members().containsKey(name)
                                 || Optional.ofNullable(catalog.orphanReports().get(name))

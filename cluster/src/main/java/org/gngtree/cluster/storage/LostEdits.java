@@ -188,9 +188,26 @@ public final class LostEdits {
         }
         List<String> silentWorkers =
                 workers.stream().filter(worker -> !hasReport(catalog, worker)).toList();
-        return canHoldAllReplicas(catalog, silentWorkers)
+        // The former directory of a worker can have had the other replicas.
+        List<String> possibleHolders = workers.stream()
+                .filter(worker -> !hasCompleteReport(catalog, worker))
+                .toList();
+        return !silentWorkers.isEmpty() && canHoldAllReplicas(catalog, possibleHolders)
                 ? silentWorkers.size() + " workers, such as " + silentWorkers.getFirst() + ","
                 : null;
+    }
+
+    /** Returns whether it can matter to {@code catalog} that {@code worker} has got a new or copied data directory. */
+    static boolean dependsOnDirectory(Catalog catalog, String worker) {
+        return !catalog.findHistoryId().isEmpty()
+                && catalog.members().containsKey(worker)
+                && !hasCompleteReport(catalog, worker)
+                && !catalog.listWorkers().stream().allMatch(name -> hasReport(catalog, name));
+    }
+
+    private static boolean hasCompleteReport(Catalog catalog, String worker) {
+        return hasReport(catalog, worker)
+                && Objects.requireNonNull(catalog.orphanReports().get(worker)).replacedDirectory() == null;
     }
 
     private static boolean hasReport(Catalog catalog, String worker) {

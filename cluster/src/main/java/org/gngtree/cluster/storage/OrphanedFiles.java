@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * <p>The state is in the names of empty files: {@code orphaned-<name>} for each marked file, and {@code history-<id>}, which is written
  * after them. A crash in between repeats the comparison. Marked files keep their names, since a name determines its file's content.
  * {@code purged-<owner id>} keeps repair from spreading the files of a node that has missed a purge, until the history changes.
+ * {@code replaced-directory} stays from {@link #markReplaced} until a catalog no longer depends on it. See journal/K1142-copies-count-as-witnesses.md.
  *
  * <p>Thread-safe, except that only the thread of the {@link GarbageCollector} calls {@link #updateMarkers}.
  */
@@ -45,6 +46,7 @@ public final class OrphanedFiles {
     private static final String FILE_PREFIX = "orphaned-";
     private static final String HISTORY_PREFIX = "history-";
     private static final String PURGE_PREFIX = "purged-";
+    private static final String REPLACEMENT_MARKER = "replaced-directory";
 
     private final Disk disk;
     private final Scheduler scheduler;
@@ -59,6 +61,7 @@ public final class OrphanedFiles {
 
     private volatile Set<String> copiedNames = Set.of();
     private boolean hasUnsavedMarkers;
+    private volatile boolean isReplaced;
 
     public OrphanedFiles(Disk disk, Scheduler scheduler, BlobStore store) {
         this.disk = disk;
@@ -67,7 +70,9 @@ public final class OrphanedFiles {
     }
 
     public static boolean isHistoryMarkerName(String fileName) {
-        return fileName.startsWith(HISTORY_PREFIX) || fileName.startsWith(PURGE_PREFIX);
+        return fileName.startsWith(HISTORY_PREFIX)
+                || fileName.startsWith(PURGE_PREFIX)
+                || fileName.equals(REPLACEMENT_MARKER);
     }
 
     /** Makes the stopped node with {@code disk} compare its files with the catalog again. */
@@ -76,6 +81,24 @@ public final class OrphanedFiles {
             disk.deleteFile(HISTORY_PREFIX + savedId);
         }
         disk.syncDirectory();
+    }
+
+    /** Records that {@code disk} of a stopped worker is new or a copy, and so can lack edit files that the worker has acknowledged. */
+    public static void markReplaced(Disk disk) throws IOException {
+        disk.createMarker(REPLACEMENT_MARKER);
+        disk.syncDirectory();
+    }
+
+    /** Deletes the marker of {@link #markReplaced} unless {@code catalog}, which must stem from a running leader, depends on it. */
+    void updateReplacement(Catalog catalog, String nodeName) {
+        if (isReplaced && !LostEdits.dependsOnDirectory(catalog, nodeName)) {
+            isReplaced = !Tasks.tryAction(
+                    "Deleting " + REPLACEMENT_MARKER,
+                    () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+                        disk.deleteFile(REPLACEMENT_MARKER);
+                        return true;
+                    }));
+        }
     }
 
     /** Returns whether the files have been compared with a catalog of {@code expectedHistoryId}. */
@@ -142,7 +165,7 @@ public final class OrphanedFiles {
 
     /** Returns null before the first update, and if the history has never changed. */
     @Nullable
-    OrphanReport createReport(Catalog catalog) {
+    OrphanReport createReport(Catalog catalog, String nodeName) {
         String reportedId = historyId;
         if (reportedId == null || reportedId.isEmpty()) {
             return null;
@@ -156,6 +179,7 @@ public final class OrphanedFiles {
                         Collectors.mapping(BlobNames::getOwnerId, Collectors.toCollection(TreeSet::new))));
         SortedMap<String, Long> lastEditOwners = new TreeMap<>();
         editOwners.forEach((key, ownerIds) -> lastEditOwners.put(key, ownerIds.last()));
+        boolean isLevel2 = catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
         return new OrphanReport(
                 reportedId,
                 sizes.size(),
@@ -164,7 +188,8 @@ public final class OrphanedFiles {
                         .filter(name -> !copiedNames.contains(name))
                         .count(),
                 lastEditOwners,
-                catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2 ? editOwners : null);
+                isLevel2 ? editOwners : null,
+                isLevel2 && isReplaced && LostEdits.dependsOnDirectory(catalog, nodeName) ? Boolean.TRUE : null);
     }
 
     public boolean isMarked(String name) {
@@ -273,6 +298,7 @@ public final class OrphanedFiles {
                 Tasks.tryAction("Deleting the marker of " + name, () -> removeMarker(name));
             }
         }
+        isReplaced = fileNames.contains(REPLACEMENT_MARKER);
         purgedOwnerIds.addAll(parsePurgedOwnerIds(fileNames));
         return String.join(",", listSuffixes(fileNames, HISTORY_PREFIX));
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -121,6 +122,15 @@ public final class ReplicaReconciler {
         }
         manifests.removeExpiredPieces();
         removeEditMarkers();
+        // Before the adoption, a peer can pass on the catalog of the former cluster.
+        if (node.catalogClient()
+                        .hasLeaderContact(
+                                Heartbeat.getInterval(catalog.members().size()))
+                && catalog.revision() > 0
+                && Objects.equals(
+                        catalog.findEpoch().clusterId(), node.identity().findRecoveredId())) {
+            orphans.updateReplacement(catalog, node.getName());
+        }
         Set<String> failedBlobs = new TreeSet<>(fetchFailures.selectFailedNames(missingBlobs));
         isolatedNames.stream().filter(missingBlobs::contains).forEach(failedBlobs::add);
         report = new Heartbeat(
@@ -132,7 +142,7 @@ public final class ReplicaReconciler {
                 failedBlobs,
                 unlistedBlobs,
                 collector.getUnreleasedFileCount(),
-                orphans.createReport(catalog));
+                orphans.createReport(catalog, node.getName()));
     }
 
     private boolean removeEditMarkers() {
