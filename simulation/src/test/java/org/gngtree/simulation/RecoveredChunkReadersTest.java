@@ -15,6 +15,7 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -68,7 +69,7 @@ class RecoveredChunkReadersTest {
             assertThat(scenario.getStatus().versions())
                     .singleElement()
                     .matches(version -> version.version() == build.version());
-            scenario.checkPersons("corrected");
+            checkCorrectedPersons();
         });
     }
 
@@ -101,6 +102,22 @@ class RecoveredChunkReadersTest {
                         .requireDataset(DeletionScenario.DATASET)
                         .versions())
                 .anyMatch(version -> version.buildId() == buildId);
+        checkCorrectedPersons();
+    }
+
+    /** A node that has not applied the replacement yet reads the destroyed column file, and replies with a retryable error. */
+    private void checkCorrectedPersons() {
+        long revision = cluster.getCommittedCatalog().revision();
+        scenario.scripted.convergence.waitUntilResolved(
+                "catalog revision",
+                () -> cluster.getNodes().stream()
+                        .filter(node -> scenario.client
+                                        .callNode(node, ClusterApi::getNodeStatus)
+                                        .catalogRevision()
+                                < revision)
+                        .findFirst()
+                        .map(SimulatedNode::getName)
+                        .orElse(null));
         scenario.checkPersons("corrected");
     }
 
