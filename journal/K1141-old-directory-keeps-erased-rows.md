@@ -19,4 +19,4 @@ Files of lost imports have higher owner ids than the edit's release, so they do 
 
 **Limits.** The rows count only while a holder of the file runs. A merged edit has lost the number of its erased rows, and counts as one row. The erased edits of a deleted dataset are forgotten.
 
-**Test.** `RestoredErasureTest.directoryFromBeforeAnErasureMakesItPendingAgain`.
+**Test.** `RestoredErasureTest.directoryFromBeforeAnErasureMakesItPendingAgain`. `directoryFromBeforeAnErasureCountsWhileItsHoldersAreStopped` shows the first limit, and is expected to fail.

@@ -25,3 +25,4 @@ report of that worker. A disk that is replaced after the worker has reported thu
 **Limits.** A block-level snapshot keeps its inodes, and is not recognized. A copy of a worker that was added after the backup counts as a witness, because it joins like a new worker. At feature level 1 every report counts.
 
 **Tests.** `RestoredWorkersTest.datasetWaitsForTheLastHolderOfAnEditFile`, `datasetWaitsForAnAddedWorkerBesideTwoCopies` and `datasetDoesNotWaitForFewerWorkersThanReplicas`, and `DataDirectoriesTest.newCopiedAndOmittedDirectoriesCountAsReplaced`.
+`datasetWaitsForTheLastHolderBesideTwoSnapshots` shows the first limit, and is expected to fail.

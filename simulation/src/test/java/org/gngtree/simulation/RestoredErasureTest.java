@@ -16,6 +16,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a restore, the erasure status counts the edited rows that no dataset serves, for as long as a worker may have them. */
 class RestoredErasureTest {
@@ -83,6 +84,18 @@ class RestoredErasureTest {
 
     @Test
     void directoryFromBeforeAnErasureMakesItPendingAgain() {
+        checkOldDirectory(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1141: files from before a confirmed erasure count only while one of their holders runs",
+            withExceptions = AssertionError.class)
+    void directoryFromBeforeAnErasureCountsWhileItsHoldersAreStopped() {
+        checkOldDirectory(true);
+    }
+
+    private void checkOldDirectory(boolean stopsHolders) {
         scenario.scripted.runUnchecked(() -> {
             importPersons();
             Chunk chunk = scenario.listChunks().getFirst();
@@ -101,6 +114,9 @@ class RestoredErasureTest {
             scenario.forceRecovery(restoreLog, List.of());
             client.sleep(Duration.ofMinutes(3));
 
+            cluster.listNodes(node -> stopsHolders
+                            && node.getMachine().getDisk().getFiles().containsKey(chunk.blobName()))
+                    .forEach(node -> node.getMachine().cutPower());
             ErasureStatus status = scenario.getErasureStatus();
             long ownerId = BlobNames.getOwnerId(chunk.blobName());
             assertThat(status.pendingRowCount()).isEqualTo(PERSON_ROW_COUNT);

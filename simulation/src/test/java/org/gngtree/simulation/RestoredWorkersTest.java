@@ -20,6 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Restores the catalog together with copies of the workers' disks, so that no node knows what has happened since. */
 class RestoredWorkersTest {
     private final DeletionScenario scenario = new DeletionScenario(new ScriptedCluster());
+    private boolean detectsReplacement = true;
 
     @Test
     void copiesThatFollowTheBackupHaveItsRows() {
@@ -71,6 +72,15 @@ class RestoredWorkersTest {
                             .findFirst()
                             .orElse(null));
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1142: a block-level snapshot keeps its inodes, so it counts as a witness of lost edits",
+            withExceptions = AssertionError.class)
+    void datasetWaitsForTheLastHolderBesideTwoSnapshots() {
+        detectsReplacement = false;
+        datasetWaitsForTheLastHolderOfAnEditFile(false);
     }
 
     @Test
@@ -136,8 +146,10 @@ class RestoredWorkersTest {
     }
 
     /** Gives the stopped {@code worker} the {@code files}, and the marker that its server creates in a new or copied directory. */
-    private static void markReplaced(SimulatedNode worker, SortedMap<String, SimulatedFile> files) {
-        files.put("replaced-directory", new SimulatedFile());
+    private void markReplaced(SimulatedNode worker, SortedMap<String, SimulatedFile> files) {
+        if (detectsReplacement) {
+            files.put("replaced-directory", new SimulatedFile());
+        }
         worker.getMachine().getDisk().replaceFiles(files);
     }
 
