@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.DeletionRequest;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.UpdateRequest;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +91,96 @@ class LostImportTest {
 
             assertThatThrownBy(() -> scenario.recoverDeletions(true))
                     .hasMessageContainingAll("edited.parquet", "imported again since the restore");
+        });
+    }
+
+    @Test
+    void sourceThatPrecedesTheDecisionBlocksItAfterASecondRecovery() {
+        scenario.scripted.runUnchecked(() -> {
+            Runnable restoreLog = importFiles();
+            editPerson(false);
+            scenario.forceRecovery(restoreLog, List.of());
+            importCopy("edited.parquet", FILE_ROW_COUNT);
+            scenario.forceRecovery(() -> {}, List.of());
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContainingAll("edited.parquet", "imported again since the restore");
+        });
+    }
+
+    @ParameterizedTest(name = "the commit starts after {0} ms")
+    @ValueSource(ints = {0, 100, 120, 140, 160, 400})
+    void sourceAndConcurrentDecisionDoNotBothSucceed(int delayMillis) {
+        scenario.scripted.runUnchecked(() -> {
+            Runnable restoreLog = importFiles();
+            editPerson(false);
+            scenario.forceRecovery(restoreLog, List.of());
+            long importId = scenario.uploadFile("edited.csv", FILE_ROW_COUNT, 1, null);
+            client.sleep(Duration.ofSeconds(10));
+
+            var decision = new Tasks(scenario.cluster.getClientProcess())
+                    .forkTask(() -> client.tryWithRetries(
+                            "decision", ErrorCode.CONFLICT, api -> api.recoverDeletions(DATASET, true, "decision")));
+            client.sleep(Duration.ofMillis(delayMillis));
+            var commit = client.tryWithRetries("commit", ErrorCode.CONFLICT, api -> api.commitImport(importId, 1));
+
+            assertThat(decision.join().isPresent()).isNotEqualTo(commit.isPresent());
+        });
+    }
+
+    @Test
+    void editAfterAnOlderBackupDoesNotCoverTheFilesOfANewerOne() {
+        scenario.scripted.runUnchecked(() -> {
+            Runnable restoreOlderLog = importFiles();
+            Runnable restoreNewerLog = scenario.cluster.backUpLog();
+            scenario.forceRecovery(restoreOlderLog, List.of());
+            editPerson(false);
+            scenario.forceRecovery(restoreNewerLog, List.of());
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContainingAll("(edited.csv)", "--accept-missing-rows", "--discard")
+                    .hasMessageNotContaining("kept.csv");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1113: the edit files of a dataset that a restore has lost belong to no dataset",
+            withExceptions = AssertionError.class)
+    void sourceOfALostDatasetIsRefused() {
+        scenario.scripted.runUnchecked(() -> {
+            client.callWithRetries("datasets", ClusterApi::listDatasets);
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            importFiles();
+            editPerson(false);
+            scenario.forceRecovery(restoreLog, List.of());
+            client.sleep(Duration.ofSeconds(10));
+            importCopy("kept.csv", 0);
+
+            checkSources();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1113: the edit files of a recreated dataset do not belong to its restored namesake",
+            withExceptions = AssertionError.class)
+    void deletionInARecreatedDatasetConcernsItsRestoredNamesake() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles();
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            client.runWithRetries("delete", api -> api.deleteDataset(DATASET, "delete"));
+            importCopy("edited.csv", FILE_ROW_COUNT);
+            editPerson(false);
+            scenario.forceRecovery(restoreLog, List.of());
+
+            var decision = client.tryWithRetries(
+                    "decision", ErrorCode.CONFLICT, api -> api.recoverDeletions(DATASET, true, "decision"));
+
+            assertThat(decision.flatMap(_ -> client.tryWithRetries(
+                            "row", ErrorCode.NOT_FOUND, api -> api.getRow(DATASET, FILE_ROW_COUNT + 1))))
+                    .as("a row of the deleted person")
+                    .isEmpty();
         });
     }
 

@@ -16,6 +16,11 @@ public record Epoch(@Nullable UUID clusterId, long number) {
         return Objects.equals(clusterId, other.clusterId) && (clusterId != null || number == other.number);
     }
 
+    /** Returns the number of the epoch that has issued the file id or owner id {@code id}. */
+    public static long computeNumber(long id) {
+        return (id - 1) / ReplicatedLog.TERMS_PER_EPOCH;
+    }
+
     public long computeIdFloor() {
         return number * ReplicatedLog.TERMS_PER_EPOCH;
     }

@@ -186,6 +186,12 @@ final class FileAdmission {
                 .filter(known -> hasSameBytes(file, known) || isCopy(file, known))
                 .max(idOrder)
                 .ifPresent(latest -> checkReturn(file, latest));
+        Set<Long> lostHashes = input.edits().lostContentHashes();
+        if (lostHashes != null
+                && revisions.stream().allMatch(FileIdentity::removed)
+                && ContentHashes.matchesFile(lostHashes, file)) {
+            throw ContentHashes.createRefusal(file.name());
+        }
         indexFile(file);
         return true;
     }

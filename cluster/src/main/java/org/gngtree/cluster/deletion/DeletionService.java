@@ -15,8 +15,9 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
+import org.gngtree.cluster.catalog.EditCommands;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditFile;
-import org.gngtree.cluster.edit.EditScope;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.erasure.ChunkRecovery;
@@ -80,8 +81,7 @@ public final class DeletionService {
                 throw error;
             }
             List<EditSection> sections = OrphanedEdits.selectNewestSections(files);
-            throw new UnexaminedFiles(recovery, EditScope.uniteScopes(sections))
-                    .extendRefusal(error, EditFile.uniteDeletedIds(sections));
+            throw new UnexaminedFiles(recovery, sections).extendRefusal(error, EditFile.uniteDeletedIds(sections));
         }
     }
 
@@ -110,18 +110,22 @@ public final class DeletionService {
         Optional<Long> revision;
         long unexaminedRowCount;
         try {
-            UnexaminedFiles unexamined =
-                    new UnexaminedFiles(recovery, applies ? EditScope.uniteScopes(lostSections) : EditScope.NONE);
+            UnexaminedFiles unexamined = new UnexaminedFiles(recovery, applies ? lostSections : List.of());
             unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
-            unexaminedRowCount = unexamined.countDeletedRows(key);
             SortedSet<Long> lostHashes = unexamined.listLostContents();
+            if (!lostHashes.isEmpty() && catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
+                // Every later commit of such a file is refused, and the second pass finds those since the first.
+                catalogClient.submitCommand(new EditCommands.ResolveLostEdits(
+                        dataset, catalog.computeDatasetKey(dataset), 0, null, lostHashes));
+                unexamined.deleteRows(deletedIds, acceptsMissingRows, key);
+            }
+            unexaminedRowCount = unexamined.countDeletedRows(key);
             revision = applies ? recovery.repeatDeletions(deletedIds, lostHashes, key) : Optional.empty();
             recovery.recordErasedRows(chunks, lostSections, applies, key);
             recovery.commitDecision(
                     catalog,
                     lostSections,
-                    applies ? recovery.repeatCorrections(orphaned, lostSections, lostHashes, key) : Optional.empty(),
-                    lostHashes);
+                    applies ? recovery.repeatCorrections(orphaned, lostSections, lostHashes, key) : Optional.empty());
         } catch (ApiException error) {
             // An edit cannot read the rows of a lost chunk.
             throw missingRows.orElse(error);

@@ -14,11 +14,13 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Edit;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditScope;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.core.attributes.AttributeColumn;
@@ -133,9 +135,14 @@ final class EditFileRestorer {
         EditSection section =
                 new EditSection(ownerId, 0, ids, values == null ? null : new EditSection.Correction(ids, values));
         Blob listed = catalog.requireBlob(edit.fileName());
-        // The edit may predate feature level 2, or the drop of all files.
+        // The edit may predate feature level 2, a recovery, or the drop of all files.
         EditScope current = EditScope.fromEdit(catalog, dataset.input(), ids);
-        EditFile file = Stream.of(current, new EditScope(IdSet.fromIds(), current.contentHashes()), EditScope.NONE)
+        IdSet gapStartIds = IdSet.fromIds(
+                current.gapStartIds().listIds(1, Epoch.computeNumber(ownerId) * ReplicatedLog.TERMS_PER_EPOCH));
+        EditFile file = Stream.of(
+                        new EditScope(current.missedFileIds(), current.contentHashes(), gapStartIds),
+                        new EditScope(IdSet.fromIds(), current.contentHashes(), gapStartIds),
+                        EditScope.NONE)
                 .map(scope -> EditFile.encodeSections(
                         ownerId, catalog.computeDatasetKey(dataset.name()), List.of(section.withScope(scope))))
                 .filter(candidate -> sums.equals(expectedSums)

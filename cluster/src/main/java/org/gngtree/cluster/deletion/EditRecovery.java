@@ -312,11 +312,7 @@ record EditRecovery(
     }
 
     /** Records the decision, which covers the corrections among {@code lostSections} in whatever file they appear later. Below feature level 2 it covers all owner ids up to the highest of {@link #ownerIds}. */
-    void commitDecision(
-            Catalog catalog,
-            List<EditSection> lostSections,
-            Optional<Long> repetitionOwnerId,
-            SortedSet<Long> lostContentHashes) {
+    void commitDecision(Catalog catalog, List<EditSection> lostSections, Optional<Long> repetitionOwnerId) {
         if (ownerIds.isEmpty()) {
             return;
         }
@@ -332,7 +328,7 @@ record EditRecovery(
                         catalog.computeDatasetKey(dataset),
                         listsOwners ? 0 : ownerIds.last(),
                         listsOwners ? decidedIds : null,
-                        listsOwners ? lostContentHashes : null));
+                        null));
     }
 
     /** Returns whether a concurrent request has made the decision. */

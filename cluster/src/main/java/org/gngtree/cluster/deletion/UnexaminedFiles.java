@@ -1,8 +1,9 @@
 package org.gngtree.cluster.deletion;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -16,31 +17,71 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.ContentHashes;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.MergedFile;
 import org.gngtree.cluster.edit.EditScope;
+import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 
 /**
- * The files whose rows the lost edits with {@code scope} may concern, although they lack their ids: those that they have missed, and the
+ * The files whose rows the lost edits may concern, although they lack their ids: those that they have missed, and the
  * sources of lost imports. See journal/K1041-rows-that-a-lost-edit-lacks.md.
  */
-record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
+final class UnexaminedFiles {
     /** Half of what one deletion takes. */
     private static final long MAX_BATCH_ID_COUNT = 8_000_000;
 
     private static final int MAX_NAMED_FILE_COUNT = 50;
 
-    /** Returns the hashes of the edited files that the dataset does not know. */
+    private final EditRecovery recovery;
+    private final EditScope scope;
+
+    /** The earliest epoch in which a lost edit has matched a file, by content hash. */
+    private final Map<Long, Long> editEpochs = new HashMap<>();
+
+    UnexaminedFiles(EditRecovery recovery, List<EditSection> lostSections) {
+        this.recovery = recovery;
+        this.scope = EditScope.uniteScopes(lostSections);
+        for (EditSection section : lostSections) {
+            for (long hash : section.scope().contentHashes()) {
+                editEpochs.merge(hash, Epoch.computeNumber(section.originId()), Math::min);
+            }
+        }
+    }
+
+    /** Returns the hashes of the edited files that the dataset does not know, or only from a repeated import. */
     SortedSet<Long> listLostContents() {
         NavigableSet<Long> hashes = new TreeSet<>(scope.contentHashes());
         if (!hashes.isEmpty()) {
             recovery.node().getCatalog().requireDataset(recovery.dataset()).input().listIdentities().stream()
-                    .flatMap(file -> EditScope.listHashes(file).stream())
+                    .filter(file -> !isRepeatedImport(file))
+                    .flatMap(file -> ContentHashes.listHashes(file).stream())
                     .forEach(hashes::remove);
         }
         return hashes;
+    }
+
+    private boolean isRepeatedImport(FileIdentity file) {
+        return !editEpochs.isEmpty()
+                && ContentHashes.listHashes(file).stream()
+                        .anyMatch(
+                                hash -> editEpochs.getOrDefault(hash, Long.MAX_VALUE) < Epoch.computeNumber(file.id()));
+    }
+
+    private boolean isUnexamined(FileIdentity file) {
+        return scope.missedFileIds().containsId(file.id()) || scope.hasInGap(file.id()) || isRepeatedImport(file);
+    }
+
+    private String formatCause(FileIdentity file) {
+        if (scope.missedFileIds().containsId(file.id())) {
+            return "removed before a lost edit";
+        }
+        return isRepeatedImport(file)
+                ? "imported again since the restore"
+                : "absent from the backup that preceded a lost edit";
     }
 
     /** Deletes the live rows of the listed ones, apart from {@code deletedIds}. Throws instead, unless {@code acceptsLoss}. */
@@ -93,9 +134,7 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
                         .formatted(
                                 range.file.id(),
                                 range.file.hasErasedName() ? "" : " (" + range.file.name() + ")",
-                                scope.missedFileIds().containsId(range.file.id())
-                                        ? "removed before a lost edit"
-                                        : "imported again since the restore"))
+                                formatCause(range.file)))
                 .distinct()
                 .toList();
         if (files.isEmpty()) {
@@ -120,10 +159,11 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
         long idCount = 0;
         List<InputFile> files = dataset.input().files().stream()
                 .filter(file -> scope.missedFileIds().intersectsRange(file.id(), file.id() + file.countFiles() - 1)
-                        || (!scope.contentHashes().isEmpty() && file.id() > catalog.computeNumberFloor()))
+                        || scope.hasInGap(file.id() + file.countFiles() - 1)
+                        || (!editEpochs.isEmpty() && Epoch.computeNumber(file.id()) > 0))
                 .toList();
         for (InputFile file : files) {
-            for (Range range : listRanges(catalog, dataset, file)) {
+            for (Range range : listRanges(dataset, file)) {
                 idCount += range.lastId + 1 - range.firstId;
                 if (batches.isEmpty() || idCount > MAX_BATCH_ID_COUNT) {
                     batches.add(new ArrayList<>());
@@ -135,13 +175,11 @@ record UnexaminedFiles(EditRecovery recovery, EditScope scope) {
         return batches;
     }
 
-    private List<Range> listRanges(Catalog catalog, Dataset dataset, InputFile file) {
+    private List<Range> listRanges(Dataset dataset, InputFile file) {
         List<Range> ranges = new ArrayList<>();
         for (MergedFile member : dataset.input().listMergedFiles(file)) {
             FileIdentity identity = member.identity();
-            if (scope.missedFileIds().containsId(identity.id())
-                    || (identity.id() > catalog.computeNumberFloor()
-                            && !Collections.disjoint(scope.contentHashes(), EditScope.listHashes(identity)))) {
+            if (isUnexamined(identity)) {
                 for (Chunk chunk : file.chunks()) {
                     ranges.add(new Range(
                             identity,

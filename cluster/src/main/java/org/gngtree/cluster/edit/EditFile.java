@@ -37,6 +37,9 @@ public record EditFile(String name, byte[] contents) {
     /** Stands in the place of the column count, which then follows the scope. Needs feature level 2. */
     private static final int SCOPE_MARKER = -2;
 
+    /** Likewise precedes the {@link EditScope#gapStartIds}, after the rest of a scope. */
+    private static final int GAP_MARKER = -3;
+
     /**
      * Encodes the file of import {@code ownerId} for the dataset with {@code datasetKey}; see {@link BlobNames#getEditName}. A section is
      * int64 origin, int64 revision, its ids, and int8 column count. A correction continues with its pending ids, and per column with the key,
@@ -101,6 +104,10 @@ public record EditFile(String name, byte[] contents) {
                 output.writeLong(hash);
             }
         }
+        if (!section.scope().gapStartIds().isEmpty()) {
+            output.writeByte(GAP_MARKER);
+            writeIds(output, section.scope().gapStartIds());
+        }
         EditSection.Correction correction = section.correction();
         output.writeByte(
                 correction == null ? DELETION_MARKER : correction.values().size());
@@ -123,10 +130,14 @@ public record EditFile(String name, byte[] contents) {
         int columnCount = input.readByte();
         EditScope scope = EditScope.NONE;
         if (columnCount == SCOPE_MARKER) {
-            scope = new EditScope(readIds(input), new TreeSet<>());
+            scope = new EditScope(readIds(input), new TreeSet<>(), IdSet.fromIds());
             for (int count = input.readInt(); count > 0; count--) {
                 scope.contentHashes().add(input.readLong());
             }
+            columnCount = input.readByte();
+        }
+        if (columnCount == GAP_MARKER) {
+            scope = new EditScope(scope.missedFileIds(), scope.contentHashes(), readIds(input));
             columnCount = input.readByte();
         }
         return new EditSection(originId, revision, ids, readCorrection(input, columnCount), scope);

@@ -1,27 +1,29 @@
 package org.gngtree.cluster.edit;
 
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.gngtree.api.FileIdentity;
-import org.gngtree.api.PartDigests;
+import java.util.stream.LongStream;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ContentHashes;
 import org.gngtree.cluster.catalog.DatasetInput;
+import org.gngtree.cluster.catalog.Epoch;
 import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 
 /**
  * What the ids of an edit do not tell a restored catalog about the imported files. See journal/K1041-rows-that-a-lost-edit-lacks.md.
  *
  * @param missedFileIds the files that were removed and dropped before the edit, so that it could not examine them
- * @param contentHashes the {@link #listHashes} of the files with an edited row
+ * @param contentHashes the {@link ContentHashes#listHashes} of the files with an edited row
+ * @param gapStartIds per earlier epoch, the id after the last file that the catalog of the edit had
  */
-public record EditScope(IdSet missedFileIds, SortedSet<Long> contentHashes) {
-    public static final EditScope NONE = new EditScope(IdSet.fromIds(), Collections.emptySortedSet());
+public record EditScope(IdSet missedFileIds, SortedSet<Long> contentHashes, IdSet gapStartIds) {
+    public static final EditScope NONE = new EditScope(IdSet.fromIds(), Collections.emptySortedSet(), IdSet.fromIds());
 
     /** Describes an edit of the rows {@code ids} of {@code input}. Feature level 1 has no such record. */
     public static EditScope fromEdit(Catalog catalog, DatasetInput input, IdSet ids) {
@@ -36,8 +38,9 @@ public record EditScope(IdSet missedFileIds, SortedSet<Long> contentHashes) {
                                 file.chunks().getLast().getLastId()))
                         .flatMap(file -> input.listMergedFiles(file).stream())
                         .filter(file -> ids.intersectsRange(file.firstRowId(), file.findEndRowId() - 1))
-                        .flatMap(file -> listHashes(file.identity()).stream())
-                        .collect(Collectors.toCollection(TreeSet::new)));
+                        .flatMap(file -> ContentHashes.listHashes(file.identity()).stream())
+                        .collect(Collectors.toCollection(TreeSet::new)),
+                findGapStarts(catalog, input));
     }
 
     public static EditScope uniteScopes(List<EditSection> sections) {
@@ -47,29 +50,39 @@ public record EditScope(IdSet missedFileIds, SortedSet<Long> contentHashes) {
                         .toList()),
                 sections.stream()
                         .flatMap(section -> section.scope().contentHashes.stream())
-                        .collect(Collectors.toCollection(TreeSet::new)));
+                        .collect(Collectors.toCollection(TreeSet::new)),
+                IdSet.uniteSets(sections.stream()
+                        .map(section -> section.scope().gapStartIds)
+                        .toList()));
     }
 
     public EditScope addHashes(Set<Long> hashes) {
         SortedSet<Long> allHashes = new TreeSet<>(contentHashes);
         allHashes.addAll(hashes);
-        return new EditScope(missedFileIds, allHashes);
+        return new EditScope(missedFileIds, allHashes, gapStartIds);
     }
 
-    /** Returns the hashes of the bytes and of the vectors of {@code file}, as far as they are known. A re-encoded copy shares the second. */
-    public static List<Long> listHashes(FileIdentity file) {
-        return Stream.concat(Stream.ofNullable(file.fingerprint()), Stream.ofNullable(file.vectorDigest()))
-                .map(EditScope::hashContents)
-                .toList();
+    /** Returns whether the catalog of the edit has lacked the file {@code fileId}, because it was restored from an earlier backup. */
+    public boolean hasInGap(long fileId) {
+        return gapStartIds.intersectsRange(Epoch.computeNumber(fileId) * ReplicatedLog.TERMS_PER_EPOCH + 1, fileId);
     }
 
-    /** Returns 64 bits of the SHA-256 of {@code fingerprint} without its read options. */
-    public static long hashContents(String fingerprint) {
-        byte[] bytes = FileIdentity.getContentPrefix(fingerprint).getBytes(StandardCharsets.UTF_8);
-        return Long.parseUnsignedLong(PartDigests.computeDigest(bytes, 0).substring(0, 2 * Long.BYTES), 16);
+    private static IdSet findGapStarts(Catalog catalog, DatasetInput input) {
+        long[] startIds = LongStream.range(0, catalog.findEpoch().number())
+                .map(epoch -> epoch * ReplicatedLog.TERMS_PER_EPOCH + 1)
+                .toArray();
+        LongStream.concat(
+                        input.files().stream().mapToLong(file -> file.id() + file.countFiles() - 1),
+                        Arrays.stream(input.listDroppedFileIds()))
+                .filter(fileId -> Epoch.computeNumber(fileId) < startIds.length)
+                .forEach(fileId -> {
+                    int epoch = Math.toIntExact(Epoch.computeNumber(fileId));
+                    startIds[epoch] = Math.max(startIds[epoch], fileId + 1);
+                });
+        return IdSet.fromIds(startIds);
     }
 
     boolean isEmpty() {
-        return missedFileIds.isEmpty() && contentHashes.isEmpty();
+        return missedFileIds.isEmpty() && contentHashes.isEmpty() && gapStartIds.isEmpty();
     }
 }

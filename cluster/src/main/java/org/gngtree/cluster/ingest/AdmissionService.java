@@ -12,12 +12,10 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.MatchedFile;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ContentHashes;
 import org.gngtree.cluster.catalog.Dataset;
-import org.gngtree.cluster.catalog.DatasetInput;
 import org.gngtree.cluster.catalog.Import;
-import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.edit.EditCache;
-import org.gngtree.cluster.edit.EditScope;
 import org.jspecify.annotations.Nullable;
 
 /** Compares imports with the exact states of a dataset's files, which need the edit files that a command cannot read. Thread-safe. */
@@ -50,45 +48,21 @@ public final class AdmissionService {
         Set<String> heldContents = target.input().listHeldContents();
         source.files().fingerprints().forEach((name, fingerprint) -> {
             String contents = FileIdentity.getContentPrefix(fingerprint);
-            boolean wasAborted = editedContents.contains(contents);
-            if (!heldContents.contains(contents)
-                    && (wasAborted || lostHashes.contains(EditScope.hashContents(fingerprint)))) {
-                throw createEditedError(name, wasAborted);
+            if (heldContents.contains(contents)) {
+                return;
+            }
+            if (editedContents.contains(contents)) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        name
+                                + ": a deletion or correction has matched rows of this file while it was being imported, and has aborted that import."
+                                + " Edit those rows in the file. To append them nevertheless, "
+                                + FileIdentity.FORCED_IMPORT_ADVICE);
+            }
+            if (lostHashes.contains(ContentHashes.hashContents(fingerprint))) {
+                throw ContentHashes.createRefusal(name);
             }
         });
-    }
-
-    /** Like {@link #checkEditedFiles}, by the stored rows of the complete import {@code source}, which a re-encoded file has too. */
-    private static void checkLostRows(DatasetInput input, Import source, Set<Long> lostHashes) {
-        List<FileIdentity> lostFiles = source.listCheckedFiles().stream()
-                .map(InputFile::toIdentity)
-                .filter(file -> EditScope.listHashes(file).stream().anyMatch(lostHashes::contains)
-                        || file.chunks().stream()
-                                .anyMatch(
-                                        chunk -> lostHashes.contains(Long.parseUnsignedLong(chunk.rowChecksum(), 16))))
-                .toList();
-        if (lostFiles.isEmpty()) {
-            return;
-        }
-        Set<Long> heldHashes = input.listIdentities().stream()
-                .filter(file -> !file.removed())
-                .flatMap(file -> EditScope.listHashes(file).stream())
-                .collect(Collectors.toSet());
-        for (FileIdentity file : lostFiles) {
-            if (EditScope.listHashes(file).stream().noneMatch(heldHashes::contains)) {
-                throw createEditedError(file.name(), false);
-            }
-        }
-    }
-
-    private static ApiException createEditedError(String name, boolean wasAborted) {
-        return new ApiException(
-                ErrorCode.CONFLICT,
-                name + ": a deletion or correction has matched rows of this file"
-                        + (wasAborted
-                                ? " while it was being imported, and has aborted that import. Edit those rows in the file. To append them nevertheless, "
-                                : ", and a restore has lost its import. Omit those rows from the file. To append them with corrected values, or nevertheless, ")
-                        + FileIdentity.FORCED_IMPORT_ADVICE);
     }
 
     /** Throws if a file of the open import {@code source} conflicts with the dataset. Leaves an incomplete import to the command. */
@@ -98,12 +72,6 @@ public final class AdmissionService {
                 && source.options().restoration() == null
                 && source.chunks().size() == chunkCount) {
             source.computeDatasetSchema(catalog);
-            Set<Long> lostHashes = target.input().edits().lostContentHashes();
-            if (source.state() == Import.State.OPEN && lostHashes != null) {
-                // The import can have begun before the decision.
-                checkEditedFiles(catalog, source);
-                checkLostRows(target.input(), source, lostHashes);
-            }
             source.checkAdmission(edits.createFileStates(target.input()));
         }
     }
