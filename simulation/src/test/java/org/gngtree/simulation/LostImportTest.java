@@ -144,9 +144,6 @@ class LostImportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K1113: the edit files of a dataset that a restore has lost belong to no dataset",
-            withExceptions = AssertionError.class)
     void sourceOfALostDatasetIsRefused() {
         scenario.scripted.runUnchecked(() -> {
             client.callWithRetries("datasets", ClusterApi::listDatasets);

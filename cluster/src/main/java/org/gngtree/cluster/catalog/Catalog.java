@@ -359,7 +359,11 @@ public record Catalog(
 
     /** Returns 16 hexadecimal digits that identify the current generation of dataset {@code name} in file names. */
     public String computeDatasetKey(String name) {
-        return HexFormat.of().toHexDigits(name.chars().asLongStream().reduce(getGeneration(name), Hashes::combine));
+        return computeDatasetKey(name, getGeneration(name));
+    }
+
+    public static String computeDatasetKey(String name, long generation) {
+        return HexFormat.of().toHexDigits(name.chars().asLongStream().reduce(generation, Hashes::combine));
     }
 
     /** Returns a number that grows with each change of the rows of dataset {@code name}, and continues after its deletion. */

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
@@ -15,14 +16,18 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ContentHashes;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.orphan.LostDatasets;
 import org.jspecify.annotations.Nullable;
 
 /** Compares imports with the exact states of a dataset's files, which need the edit files that a command cannot read. Thread-safe. */
 public final class AdmissionService {
     private final EditCache edits;
+    private final LostDatasets lostDatasets;
 
-    AdmissionService(EditCache edits) {
+    AdmissionService(EditCache edits, LostDatasets lostDatasets) {
+        this.lostDatasets = lostDatasets;
         this.edits = edits;
     }
 
@@ -68,11 +73,33 @@ public final class AdmissionService {
     /** Throws if a file of the open import {@code source} conflicts with the dataset. Leaves an incomplete import to the command. */
     void checkFiles(Catalog catalog, Import source, int chunkCount) {
         Dataset target = catalog.datasets().get(source.dataset());
+        if (source.chunks().size() == chunkCount) {
+            checkLostDatasets(catalog, source, target);
+        }
         if (target != null
                 && source.options().restoration() == null
                 && source.chunks().size() == chunkCount) {
             source.computeDatasetSchema(catalog);
             source.checkAdmission(edits.createFileStates(target.input()));
+        }
+    }
+
+    /** Throws if {@code source} would append a file with rows that were edited in a lost dataset of the same name. */
+    private void checkLostDatasets(Catalog catalog, Import source, @Nullable Dataset target) {
+        Set<Long> hashes = lostDatasets.loadContentHashes(catalog, source.dataset());
+        if (hashes.isEmpty()) {
+            return;
+        }
+        Set<Long> heldHashes = Stream.ofNullable(target)
+                .flatMap(dataset -> dataset.input().listIdentities().stream())
+                .filter(file -> !file.removed())
+                .flatMap(file -> ContentHashes.listHashes(file).stream())
+                .collect(Collectors.toSet());
+        for (InputFile file : source.listCheckedFiles()) {
+            if (ContentHashes.matchesFile(hashes, file.toIdentity())
+                    && !ContentHashes.matchesFile(heldHashes, file.toIdentity())) {
+                throw ContentHashes.createRefusal(file.name());
+            }
         }
     }
 

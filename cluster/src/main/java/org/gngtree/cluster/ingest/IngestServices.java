@@ -4,6 +4,8 @@ import org.gngtree.cluster.column.ColumnFileStore;
 import org.gngtree.cluster.deletion.ReplacingImports;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.orphan.LostDatasets;
+import org.gngtree.cluster.orphan.OrphanService;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
@@ -30,9 +32,10 @@ public record IngestServices(
             AllowedSources sources,
             ReplacingImports replacements,
             EditCache edits,
-            BlobTransfer transfer) {
+            BlobTransfer transfer,
+            OrphanService orphans) {
         ImportChecker checker = new ImportChecker(node, store);
-        AdmissionService admission = new AdmissionService(edits);
+        AdmissionService admission = new AdmissionService(edits, new LostDatasets(node, orphans));
         ImportService imports = new ImportService(
                 node, checker, admission, new FileComparer(node, new RowHasher(node, store), transfer), replacements);
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);

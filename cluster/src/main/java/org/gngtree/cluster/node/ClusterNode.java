@@ -196,7 +196,8 @@ public final class ClusterNode {
                 runtime.importSources(),
                 new ReplacingImports(node, transfer, editCommitter),
                 edits,
-                transfer);
+                transfer,
+                orphanService);
         exports = new ExportService(node, new PartEncoder(node, transfer, edits), edits);
         api = CompositeApi.combineImplementations(
                 new NodeExportApi(node, exports, ingest),

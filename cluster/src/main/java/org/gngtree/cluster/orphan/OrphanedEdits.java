@@ -142,7 +142,7 @@ public final class OrphanedEdits {
         names.stream()
                 .filter(name -> !tentativeNames.contains(name) && !abortedNames.contains(name))
                 .sorted(Comparator.comparingLong(BlobNames::getOwnerId))
-                .forEach(name -> sectionsByName.put(name, loadFile(name)));
+                .forEach(name -> sectionsByName.put(name, loadFile(node, name, listHolders(name))));
         return sectionsByName;
     }
 
@@ -156,11 +156,11 @@ public final class OrphanedEdits {
         return sectionsByOrigin.values().stream().flatMap(List::stream).toList();
     }
 
-    private List<EditSection> loadFile(String name) {
+    static List<EditSection> loadFile(NodeContext node, String name, List<String> holders) {
         return new Scatter<String, List<EditSection>>(
                         node.scheduler(),
                         HedgePolicy.LARGE_QUERY,
-                        this::listHolders,
+                        _ -> holders,
                         (worker, _) -> new EditFile(name, node.peers().callNode(worker, READ, name)).decodeSections())
                 .describeItemsWith(Function.identity())
                 .collectReplies(List.of(name))

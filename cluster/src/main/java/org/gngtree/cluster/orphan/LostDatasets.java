@@ -1,0 +1,48 @@
+package org.gngtree.cluster.orphan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Epoch;
+import org.gngtree.cluster.config.FeatureLevels;
+import org.gngtree.cluster.edit.EditScope;
+import org.gngtree.cluster.membership.NodeContext;
+
+/** Reads the orphaned edit files of datasets that a restore has lost, which no decision covers. See journal/K1113-lost-dataset-undoes-deletion.md. */
+public record LostDatasets(NodeContext node, OrphanService orphans) {
+    /** Returns the {@link EditScope#contentHashes} of the lost datasets that were the first with the name {@code dataset} in their epoch. */
+    public Set<Long> loadContentHashes(Catalog catalog, String dataset) {
+        Epoch current = catalog.findEpoch();
+        if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
+                || (catalog.datasets().containsKey(dataset)
+                        && catalog.getGeneration(dataset) <= current.computeIdFloor())) {
+            return Set.of();
+        }
+        Set<String> keys = LongStream.range(0, current.number())
+                .mapToObj(number -> Catalog.computeDatasetKey(dataset, new Epoch(null, number).computeIdFloor() + 1))
+                .filter(key -> catalog.orphanReports().values().stream()
+                        .anyMatch(report -> report.lastEditOwners().containsKey(key)))
+                .collect(Collectors.toSet());
+        SortedMap<String, List<String>> holdersByName = new TreeMap<>();
+        orphans.collectFiles(catalog, keys.isEmpty() ? List.of() : catalog.listWorkers())
+                .forEach((worker, files) -> files.sizes().keySet().stream()
+                        .filter(name -> BlobKind.EDIT.matchesName(name) && !files.isTentative(name))
+                        .filter(name -> BlobNames.findDatasetKey(name)
+                                .filter(keys::contains)
+                                .isPresent())
+                        .forEach(name -> holdersByName
+                                .computeIfAbsent(name, _ -> new ArrayList<>())
+                                .add(worker)));
+        return EditScope.uniteScopes(holdersByName.entrySet().stream()
+                        .flatMap(file -> OrphanedEdits.loadFile(node, file.getKey(), file.getValue()).stream())
+                        .toList())
+                .contentHashes();
+    }
+}
