@@ -38,7 +38,8 @@ def pause_processes(*pids):
 def run_proxy(cluster, choose_fault):
     """Yields the endpoint of a proxy that forwards each request and then applies `choose_fault(method, path)`.
 
-    The fault is "drop" to close the connection, an HTTP status to reply with, or None to pass the reply on.
+    The fault is "drop" to close the connection, "cut" to do so within the header, an HTTP status to reply with, or None
+    to pass the reply on.
     """
     pools = urllib3.PoolManager(ca_certs=str(cluster.ca_certificate))
 
@@ -53,6 +54,8 @@ def run_proxy(cluster, choose_fault):
                 self.send_header("Content-Length", str(len(reply.data)))
                 self.end_headers()
                 self.wfile.write(reply.data)
+            elif fault == "cut":
+                self.wfile.write(f"HTTP/1.1 {reply.status} \r\nContent-Le".encode())
             elif fault != "drop":
                 self.send_error(fault)
 
@@ -186,7 +189,7 @@ def test_waits_for_a_slow_reply_while_the_node_answers_probes(cluster):
         assert time.monotonic() - start_time > 2
 
 
-@pytest.mark.parametrize("fault", ["drop", 503])
+@pytest.mark.parametrize("fault", ["drop", "cut", 503])
 def test_writes_apply_once_when_each_first_reply_is_lost(cluster, client, new_dataset, fault):
     seen_requests = set()
 

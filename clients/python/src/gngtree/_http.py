@@ -46,11 +46,15 @@ _LIVENESS_PROBE = Request("GET", "/node")
 
 
 class _Response(NamedTuple):
-    """`activity` tells, in the reply to a probe, whether the node serves the request that the probe names."""
+    """`activity` tells, in the reply to a probe, whether the node serves the request that the probe names.
+
+    Without `has_length`, the end of the connection has ended the reply, possibly within its header.
+    """
 
     status: int
     body: bytes
     activity: str | None
+    has_length: bool
 
 
 class _AttemptTimer:
@@ -121,12 +125,12 @@ class HttpSender:
             cancellation.cancel_exchange()
             raise
         try:
-            status, body, _ = response.result()
+            status, body, _, has_length = response.result()
         except urllib3.exceptions.HTTPError as error:
             raise _convert_failure(endpoint, error) from error
         if status == 200 and request.binary_prefix and body.startswith(request.binary_prefix):
             return {"content": body}
-        return _parse_reply(endpoint, status, body)
+        return _parse_reply(endpoint, status, body, has_length)
 
     def close(self) -> None:
         self._pools.clear()
@@ -164,7 +168,8 @@ class HttpSender:
                     redirect=False,
                 )
                 activity = response.headers.get("Gngtree-Request-Active")
-                result.set_result(_Response(response.status, response.data, activity))
+                has_length = response.chunked or response.headers.get("Content-Length", "").isdigit()
+                result.set_result(_Response(response.status, response.data, activity, has_length))
             except Exception as error:
                 result.set_exception(error)
 
@@ -191,10 +196,13 @@ def _convert_failure(endpoint: str, error: urllib3.exceptions.HTTPError) -> ApiE
     return NoReplyError("unavailable", f"{endpoint}: {error}")
 
 
-def _parse_reply(endpoint: str, status: int, body: bytes) -> JsonObject:
+def _parse_reply(endpoint: str, status: int, body: bytes, has_length: bool) -> JsonObject:
     try:
-        reply = json.loads(body or b"{}")
+        reply = {} if status == 204 else json.loads(body)
     except ValueError:
+        if not has_length:
+            detail = f"{endpoint}: the connection closed before the reply with HTTP status {status} had a JSON body"
+            raise NoReplyError("unavailable", detail) from None
         reply = None
     if isinstance(reply, dict) and status // 100 == 2:
         return reply
