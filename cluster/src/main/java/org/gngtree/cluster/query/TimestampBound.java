@@ -13,19 +13,20 @@ import org.gngtree.core.attributes.Condition.Operator;
 import org.gngtree.core.attributes.RowFilter;
 
 /**
- * A bound such as {@code 2020-01-31T13:05:00.250Z} for a string column. The texts of timestamps sort by time, except that the {@code Z} of a
+ * A bound such as {@code 2020-01-31T13:05:00.250Z} for a string column, or a date, which stands for its midnight. The texts of timestamps sort by time, except that the {@code Z} of a
  * shorter fraction sorts after the digits of a longer one. See journal/K1090-timestamp-bounds.md.
  *
  * @param prefix sorts before the text of every time from the bound on, and after all earlier ones but {@code earlierTexts}
  * @param equalTexts the texts of the bound's own time
  */
 record TimestampBound(String prefix, List<String> earlierTexts, List<String> equalTexts) {
+    private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
     private static final Pattern TIMESTAMP =
-            Pattern.compile("((\\d{4}-\\d\\d-\\d\\d)T\\d\\d:\\d\\d:\\d\\d)(?:\\.(\\d{1,9}))?Z");
+            Pattern.compile("((" + DATE.pattern() + ")T\\d\\d:\\d\\d:\\d\\d)(?:\\.(\\d{1,9}))?Z");
     private static final int MAX_DIGIT_COUNT = 9;
 
     static Optional<TimestampBound> parseText(String text) {
-        Matcher parts = TIMESTAMP.matcher(text);
+        Matcher parts = TIMESTAMP.matcher(DATE.matcher(text).matches() ? text + "T00:00:00Z" : text);
         if (!parts.matches()) {
             return Optional.empty();
         }

@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,7 +40,10 @@ class TimestampBoundTest {
     @ValueSource(strings = {"gt", "gte", "lt", "lte"})
     void boundSelectsRowsByTime(String operator) {
         for (Instant bound : TIMES) {
-            for (Object operand : List.of(bound, NINE_DIGITS.format(bound))) {
+            // A midnight without a zone becomes its date.
+            Object localText = Objects.requireNonNull(AttributeScalars.convertValue(
+                    AttributeDefinition.Type.STRING, LocalDateTime.ofInstant(bound, ZoneOffset.UTC)));
+            for (Object operand : List.of(bound, NINE_DIGITS.format(bound), localText)) {
                 RowFilter filter = parseBound(operator, operand);
                 for (Instant time : TIMES) {
                     for (Object value :
