@@ -42,8 +42,10 @@ public final class ArrayBinding {
         ValueArray openArray(String name, boolean isLabel) throws IOException;
     }
 
-    public ArrayBinding(InputFile input, ReadOptions options, Predicate<String> hasArray) {
+    public ArrayBinding(InputFile input, ReadOptions options, Predicate<String> hasArray)
+            throws InvalidVectorFileException {
         location = input.getLocation();
+        options.checkAxisOrder(location);
         this.options = options;
         this.hasArray = hasArray;
         partitionValues = PartitionPaths.parseValues(input.getAbsoluteLocation());

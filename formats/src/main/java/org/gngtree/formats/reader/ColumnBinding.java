@@ -179,6 +179,9 @@ public final class ColumnBinding {
         boolean isByName = table.hasNames
                 || options.columnMap().keySet().stream()
                         .anyMatch(name -> ColumnNames.containsName(selectedNames, name));
+        if (!isByName || selectedNames.size() == 1) {
+            options.checkAxisOrder(location);
+        }
         int[] indexes = isByName ? useColumns(selectedNames) : useRemainingFileColumns();
         if (listedNames.isEmpty()) {
             return indexes;

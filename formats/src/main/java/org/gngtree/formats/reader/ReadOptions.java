@@ -1,8 +1,10 @@
 package org.gngtree.formats.reader;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.gngtree.api.DatasetSchema;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,39 @@ public record ReadOptions(
         if (mismatch.isPresent()) {
             throw new InvalidVectorFileException(
                     location, 0, "has " + mismatch.get() + " in the dataset or the first file");
+        }
+    }
+
+    /**
+     * Refuses a {@code columnMap} that can be meant to reorder the axes of a vector that is read by position. Column numbers beyond the
+     * dimension, and other names than those of the axes, refer to a table of the same command.
+     */
+    public void checkAxisOrder(String location) throws InvalidVectorFileException {
+        if (schema == null || columnMap.isEmpty()) {
+            return;
+        }
+        List<String> names = listStoredNames().isEmpty()
+                ? IntStream.rangeClosed(1, schema.dimension())
+                        .mapToObj(String::valueOf)
+                        .toList()
+                : listStoredNames();
+        List<String> valueNames = ValueColumns.selectColumns(this, _ -> true).listNames();
+        int[] numbers = IntStream.rangeClosed(1, names.size()).toArray();
+        columnMap.forEach((name, column) -> {
+            int axis = ColumnNames.containsName(valueNames, name) ? -1 : ColumnNames.indexOfName(names, name);
+            int sourceAxis = ColumnNames.indexOfName(names, column);
+            if (axis >= 0 && sourceAxis >= 0) {
+                numbers[axis] = sourceAxis + 1;
+            } else if (axis >= 0 && column.strip().matches("\\d{1,9}")) {
+                numbers[axis] = Integer.parseInt(column.strip());
+            }
+        });
+        if (Arrays.stream(numbers).allMatch(number -> number <= numbers.length)
+                && IntStream.range(1, numbers.length).anyMatch(axis -> numbers[axis] <= numbers[axis - 1])) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "is read by position, so --column-map does not reorder its axes; save it with the axes in the"
+                            + " dataset's order, and import it separately, without that option");
         }
     }
 
