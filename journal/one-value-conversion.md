@@ -14,7 +14,7 @@ and `_values.py` for Python. `date-cases.txt` and one table, which the tests of 
 |---|---|
 | NaN | Null |
 | An integral number | An integer, without `.0` |
-| A float of 2^53 or more | Refused in every column, since two identifiers can have become equal |
+| A float of 2^53 or more, or a [float32 of 2^24 or more](K1133-float32-identifiers.md) | Refused in every column, since two identifiers can have become equal |
 | A Boolean | `true` or `false` |
 | A timestamp at midnight in its own zone | That date, unless it has a zone and the column holds strings ([K890](K890-midnight-in-string-column.md)) |
 | Another timestamp | Refused, except in a string column: there UTC with `Z`, as in 0.5.0 ([K895](K895-local-timestamp-spelling.md)) |
@@ -23,7 +23,7 @@ Text has no types. These spellings in a label or a string attribute are refused 
 
 | Source | Spellings |
 |---|---|
-| Unquoted cells, partition directories | `NA`, `NaN`, `nan`, `NULL`, `null`, `#N/A`, `True`, `TRUE`, `False`, `FALSE`, `123.0`, `123,0` and [integers with an exponent](K1100-exponent-float-text.md) |
+| Unquoted cells, partition directories | `NA`, `NaN`, `nan`, `NULL`, `null`, `#N/A`, [`\N`](K1135-null-of-database-dumps.md), `True`, `TRUE`, `False`, `FALSE`, `123.0`, `123,0`, [`123.00`](K1132-fixed-decimals.md) and [integers with an exponent](K1100-exponent-float-text.md) |
 | String arrays of `.npz` and HDF5, which cannot hold a null | `nan`, `None`, `<NA>` and `NaT`, and the Booleans and integers above, which `astype(str)` writes |
 
 ## Options

@@ -6,11 +6,13 @@ from pathlib import Path
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
 from conftest import run_gngtree
 
 import gngtree
+from gngtree._attributes import AttributeColumn
 from gngtree._dates import parse_date
 
 DATE_CASES = Path(__file__).parents[3] / "formats/src/test/resources/date-cases.txt"
@@ -184,3 +186,24 @@ def test_dates_are_parsed_like_those_of_the_command():
         else:
             with pytest.raises(ValueError, match=expected):
                 parse_date(text)
+
+
+@pytest.mark.parametrize(
+    "create_column",
+    [
+        lambda values: np.array(values, np.float32),
+        lambda values: pd.Series(values, dtype="float32"),
+        lambda values: pd.Series(values, dtype="Float32"),
+        lambda values: pd.Series(values, dtype="float32[pyarrow]"),
+        lambda values: pd.Series(values, dtype="float32").astype("category"),
+        lambda values: pa.array(values, pa.float32()),
+        lambda values: pl.Series(values, dtype=pl.Float32),
+    ],
+)
+def test_float32_that_may_have_lost_digits_is_refused(create_column):
+    def encode_column(values):
+        return AttributeColumn("person", "integer", create_column(values)).encode_values(0, len(values))
+
+    assert encode_column([2.0**24 - 1, None]) == [2**24 - 1, None]
+    with pytest.raises(ValueError, match=r"below 2\*\*24"):
+        encode_column([7.0, 2.0**24])

@@ -1,6 +1,7 @@
 """The one conversion of Python values to attribute values. Its rules are those of AttributeScalars.java."""
 
 import datetime
+import re
 import uuid
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -12,7 +13,8 @@ from ._records import AttributeValue
 
 Scalar = str | int | datetime.date | None
 
-_MAX_EXACT_FLOAT = 2**53 - 1
+# The names that NumPy, pandas, Polars and Arrow give to the floats that are narrower than Python's.
+_NARROW_FLOAT_TYPES = {r"(?i)\bfloat(32)?\b": np.float32, r"(?i)\b(float16|halffloat)\b": np.float16}
 _INTEGER_RANGE = range(-(2**63), 2**63)
 
 
@@ -23,8 +25,18 @@ class _NanosecondTimestamp(datetime.datetime):
 
 
 def list_values(values: Iterable[object]) -> list[object]:
-    """Returns the elements of a column or a collection. Polars would cut its timestamps to microseconds."""
-    column: Any = values
+    """Returns the elements of a column or a collection. A float keeps the precision of its column."""
+    elements = _list_elements(values)
+    dtype: Any = getattr(values, "dtype", getattr(values, "type", None))
+    type_name = str(getattr(getattr(dtype, "categories", None), "dtype", dtype))
+    for pattern, float_type in _NARROW_FLOAT_TYPES.items():
+        if re.search(pattern, type_name):
+            return [float_type(element) if type(element) is float else element for element in elements]
+    return elements
+
+
+def _list_elements(column: Any) -> list[object]:
+    """Polars would cut its timestamps to microseconds."""
     if hasattr(column, "to_pylist"):
         return list(column.to_pylist())
     if getattr(getattr(column, "dtype", None), "time_unit", None) == "ns":
@@ -32,11 +44,12 @@ def list_values(values: Iterable[object]) -> list[object]:
             time if time is None else _add_nanosecond(time, nanoseconds % 1000)
             for time, nanoseconds in zip(column.dt.truncate("1us"), column.dt.nanosecond(), strict=True)
         ]
-    return list(values)
+    return list(column)
 
 
 def normalize_value(value: object, describe_location: Callable[[], str]) -> Scalar:
     """Applies the rules that hold for every column type. Only a timestamp that is not at midnight stays a datetime."""
+    significand_bit_count = np.finfo(value.dtype).nmant + 1 if isinstance(value, np.float16 | np.float32) else 53
     if isinstance(value, np.generic):
         value = _convert_datetime64(value) if isinstance(value, np.datetime64) else value.item()
     if isinstance(value, str):
@@ -49,7 +62,7 @@ def normalize_value(value: object, describe_location: Callable[[], str]) -> Scal
     if _is_null(value):
         return None
     # pandas stores integers as float64 once one is missing.
-    if isinstance(value, float) and value.is_integer() and abs(value) <= _MAX_EXACT_FLOAT:
+    if isinstance(value, float) and value.is_integer() and abs(value) < 2**significand_bit_count:
         return int(value)
     if isinstance(value, datetime.datetime) and value.time() == datetime.time() and not _get_nanosecond(value):
         return value.date()
@@ -57,7 +70,7 @@ def normalize_value(value: object, describe_location: Callable[[], str]) -> Scal
         return value
     raise ValueError(
         f"{describe_location()} is {value!r}, expected a string, a 64-bit integer, a Boolean, a date "
-        "or None; a float must be an integer below 2**53"
+        f"or None; a float must be an integer below 2**{significand_bit_count}, the limit of its precision"
     )
 
 

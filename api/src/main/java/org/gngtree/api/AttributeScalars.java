@@ -24,6 +24,8 @@ public final class AttributeScalars {
     /** A float of this magnitude can stand for several integers. */
     public static final double MIN_INEXACT_FLOAT = 0x1p53;
 
+    private static final double MIN_INEXACT_FLOAT32 = 0x1p24;
+
     /** pandas writes an integer column with nulls as floats. Leading zeros mark an identifier, which must keep them. */
     private static final Pattern INTEGER = Pattern.compile("(0|-?[1-9]\\d*)(\\.0)?");
 
@@ -111,6 +113,10 @@ public final class AttributeScalars {
             return decimal.stripTrailingZeros().scale() > 0 ? decimal : normalizeNumber(decimal.toBigInteger());
         }
         double value = number.doubleValue();
+        if (number instanceof Float && Math.abs(value) >= MIN_INEXACT_FLOAT32) {
+            throw createRefusal(
+                    number, "a float32 of 2^24 or more, which may have lost digits; write integers or strings");
+        }
         checkExactFloat(number, value);
         if (Double.isNaN(value)) {
             return null;

@@ -88,8 +88,7 @@ final class CandidatesCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (GngTreeClient client = connection.createClient()) {
-            float[][] vectors = probeOptions.readVectors(
-                    file, () -> client.getDataset(dataset).getSchema(), console);
+            float[][] vectors = probeOptions.readVectors(file, SchemaSource.fromDataset(client, dataset), console);
             GroupBy groupBy = groupColumns.size() == 1
                     ? GroupBy.fromColumn(groupColumns.getFirst())
                     : GroupBy.fromColumns(groupColumns);

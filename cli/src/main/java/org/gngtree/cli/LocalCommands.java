@@ -99,7 +99,7 @@ final class LocalCommands {
         }
         try (LocalIndex index = LocalIndex.open(indexDirectory)) {
             DatasetSchema schema = readSchema(indexDirectory, index.getDimension());
-            List<QueryFile.Line> queries = queryFile.readQueries(() -> schema, console);
+            List<QueryFile.Line> queries = queryFile.readQueries(SchemaSource.fromSchema(schema), console);
             LocalQueries.searchIndex(
                     index, schema, queries, resolveThreadCount(threadCount), batchSize, console::printJsonLine);
         }
@@ -113,7 +113,7 @@ final class LocalCommands {
             @Mixin QueryFileOption queryFile)
             throws IOException {
         VectorFiles rows = input.openFiles(files, console);
-        List<QueryFile.Line> queries = queryFile.readQueries(rows::getSchema, console);
+        List<QueryFile.Line> queries = queryFile.readQueries(SchemaSource.fromSchema(rows.getSchema()), console);
         boolean needsColumns = queries.stream().anyMatch(line -> line.request().filter() != null);
         LocalQueries.scanRows(
                 new ProgressRowSource(needsColumns ? new FileRows(rows) : rows, console, "scan"),

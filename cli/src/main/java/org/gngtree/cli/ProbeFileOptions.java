@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
-import org.gngtree.api.DatasetSchema;
 import org.gngtree.cli.console.Console;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
@@ -16,6 +14,7 @@ import org.gngtree.formats.reader.InvalidVectorFileException;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
+import org.gngtree.formats.text.TextReader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -69,12 +68,11 @@ final class ProbeFileOptions {
             description = "Scale each query to length 1. Its squared distance to a normalized row is then 2 - 2 cos.")
     boolean normalizes;
 
-    /** {@code schemaSupplier} returns the schema of the searched rows, and is called only if the file needs it. */
-    float[][] readVectors(Path file, Supplier<DatasetSchema> schemaSupplier, Console console) throws IOException {
+    float[][] readVectors(Path file, SchemaSource schemaSource, Console console) throws IOException {
         boolean isHdf5 = VectorFormat.findFormat(file.toString()).equals(Optional.of(VectorFormat.HDF5));
         List<String> columns = vectorColumns.isEmpty() && isHdf5 ? List.of("test") : vectorColumns;
         try {
-            VectorFiles rows = openVectorFile(file, columns, schemaSupplier);
+            VectorFiles rows = openVectorFile(file, columns, schemaSource);
             rows.listMessages().forEach(console::printMessage);
             int dimension = rows.getDimension();
             List<float[]> vectors = new ArrayList<>();
@@ -90,8 +88,7 @@ final class ProbeFileOptions {
     }
 
     /** A cluster needs a leader to return its schema, so a file is read without it if it has no names, or an option lists them. */
-    private VectorFiles openVectorFile(Path file, List<String> columns, Supplier<DatasetSchema> schemaSupplier)
-            throws IOException {
+    private VectorFiles openVectorFile(Path file, List<String> columns, SchemaSource schemaSource) throws IOException {
         List<InputFile> inputs = List.of(LocalFile.describeFile(file));
         ReadOptions options = ReadOptions.QUERY.toBuilder()
                 .setVectorColumns(columns)
@@ -102,10 +99,20 @@ final class ProbeFileOptions {
                 .setHasUnitsRow(hasUnitsRow)
                 .setNormalizes(normalizes)
                 .build();
-        if (columns.isEmpty() && needsSchema(inputs, options)) {
-            options = options.withVectorsOf(schemaSupplier.get());
+        if ((columns.isEmpty() && needsSchema(inputs, options))
+                || canHaveNumericHeader(inputs.getFirst(), options, schemaSource)) {
+            options = options.withVectorsOf(schemaSource.schemaSupplier().get());
         }
         return VectorFiles.open(inputs, options);
+    }
+
+    private boolean canHaveNumericHeader(InputFile input, ReadOptions options, SchemaSource schemaSource)
+            throws IOException {
+        if (hasHeader != null || !VectorFormat.findFormat(input.getLocation()).equals(Optional.of(VectorFormat.CSV))) {
+            return false;
+        }
+        List<String> numbers = TextReader.listLeadingNumbers(input, options);
+        return !numbers.isEmpty() && !schemaSource.isRow().test(numbers);
     }
 
     private static boolean needsSchema(List<InputFile> inputs, ReadOptions options) throws IOException {

@@ -99,8 +99,7 @@ abstract sealed class QueryCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--concurrency must be at least 1, got " + concurrency);
         }
         try (GngTreeClient client = connection.createClient()) {
-            List<QueryFile.Line> lines =
-                    queryFile.readQueries(() -> client.getDataset(dataset).getSchema(), console);
+            List<QueryFile.Line> lines = queryFile.readQueries(SchemaSource.fromDataset(client, dataset), console);
             List<QueryRequest> requests = lines.stream()
                     .map(line ->
                             line.applyAction(request -> applyVersionOptions(applyDefaults(applyMinRevision(request)))))

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
-import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.Filter;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.query.QueryFile;
@@ -48,19 +46,18 @@ final class QueryFileOption {
     @Mixin
     ProbeFileOptions probeOptions;
 
-    /** {@code schemaSupplier} returns the schema of the searched rows, and is called only if the file needs it. */
-    List<QueryFile.Line> readQueries(Supplier<DatasetSchema> schemaSupplier, Console console) throws IOException {
+    List<QueryFile.Line> readQueries(SchemaSource schemaSource, Console console) throws IOException {
         Filter filter = Filter.fromOptionalJson(filterText);
-        List<QueryFile.Line> lines = readLines(schemaSupplier, console);
+        List<QueryFile.Line> lines = readLines(schemaSource, console);
         return filter == null
                 ? lines
                 : lines.stream().map(line -> line.withFilter(filter)).toList();
     }
 
-    private List<QueryFile.Line> readLines(Supplier<DatasetSchema> schemaSupplier, Console console) throws IOException {
+    private List<QueryFile.Line> readLines(SchemaSource schemaSource, Console console) throws IOException {
         Optional<VectorFormat> format = VectorFormat.findFormat(file.toString());
         if (k != null) {
-            return QueryFile.createKnnQueries(file, probeOptions.readVectors(file, schemaSupplier, console), k);
+            return QueryFile.createKnnQueries(file, probeOptions.readVectors(file, schemaSource, console), k);
         }
         if (probeOptions.normalizes) {
             throw new IllegalArgumentException("--query-normalize requires --k and a vector file");

@@ -73,6 +73,14 @@ class InputOptionsTest {
     }
 
     @Test
+    void numericNamesOfTheRowsSelectTheHeaderOfQueries() throws IOException {
+        Path rows = writeFile("rows.csv", "440.5,550.5\n5.5,1.5\n1.5,5.5\n");
+        Path queries = writeFile("queries.csv", "550.5,440.5\n5.5,1.5\n");
+
+        assertNearestRow(1, 0, "local", "scan", rows, "--header=true", "--file", queries, "--k=1");
+    }
+
+    @Test
     void namesOfTheRowsSelectTheHeaderOfQueries() throws IOException {
         Path queries = writeFile("queries.csv", "Colour,Size\nhue,length\n5.5,1.5\n");
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import org.gngtree.formats.reader.AttributeValues;
 import org.gngtree.formats.reader.ReadOptions;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
@@ -57,6 +58,49 @@ class AttributeValuesTest {
                 .containsExactly("A17", text, text);
         assertThat(readLabels(input, setParsesValues(label, true)))
                 .containsExactly("A17", text, parsedValue == null ? "" : parsedValue);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1001.000000,1001", "1001.00,1001", "-7.000,-7", "0.00,0"})
+    void integerWithFixedDecimalsHasTwoReadings(String text, String parsedValue) throws IOException {
+        unquotedTextWithTwoReadingsNeedsTheOption(text, parsedValue);
+    }
+
+    @Test
+    void nullOfADatabaseDumpIsNoValue() throws IOException {
+        unquotedTextWithTwoReadingsNeedsTheOption("\\N", null);
+        InputFile input = writeText("b.tsv", "x\tkey\tday\n0.5\t7\t\\N\n1.5\t\\N\t2020-01-01\n");
+
+        assertThat(readAttributes(input, selectAttributes("key", "day")))
+                .containsExactly(Arrays.asList(7L, null), Arrays.asList(null, NEW_YEAR));
+    }
+
+    @Test
+    void fixedDecimalsAmongFractionsNeedNoOption() throws IOException {
+        InputFile input = writeText("a.csv", "x,price,person\n0.50,12.00,1001.00\n1.00,12.50,\n");
+        ReadOptions price = selectAttributes("price:string");
+
+        assertThat(readAttributes(input, price)).containsExactly(List.of("12.00", "12.50"));
+        assertThat(readAttributes(input, setParsesValues(price, true))).containsExactly(List.of("12", "12.50"));
+        assertThatThrownBy(() -> readAttributes(input, selectAttributes("price:string", "person:string")))
+                .hasMessageContainingAll("'person'", "--parse-values");
+    }
+
+    @Test
+    void thousandsSeparatorIsNoDecimalMark() throws IOException {
+        InputFile input = writeText("a.csv", "x;count;key\n0,5;1.000;1,000\n");
+
+        assertThat(readAttributes(input, setParsesValues(selectAttributes("count:string", "key:string"), true)))
+                .containsExactly(List.of("1.000"), List.of("1"));
+    }
+
+    @Test
+    void float32ThatMayHaveLostDigitsIsRefused() {
+        assertThat(AttributeValues.convertText(16_777_215f)).isEqualTo("16777215");
+        assertThat(AttributeValues.convertText(20_000_000d)).isEqualTo("20000000");
+        for (float value : new float[] {0x1p24f, -20_000_000f}) {
+            assertThatThrownBy(() -> AttributeValues.convertText(value)).hasMessageContaining("2^24");
+        }
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package org.gngtree.formats.reader;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.api.AttributeScalars;
 import org.gngtree.core.attributes.InvalidValueException;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayLackDigits whether the text is a rounded number, so that only the text can be stored
  */
 public record AmbiguousText(String text, @Nullable String parsedValue, boolean mayLackDigits) {
-    private static final Set<String> NULLS = Set.of("NA", "NaN", "nan", "NULL", "null", "#N/A");
+    private static final Set<String> NULLS = Set.of("NA", "NaN", "nan", "NULL", "null", "#N/A", "\\N");
 
     /** What NumPy's {@code astype(str)} makes of a missing value. */
     private static final Set<String> ARRAY_NULLS = Set.of("nan", "None", "<NA>", "NaT");
@@ -23,12 +24,33 @@ public record AmbiguousText(String text, @Nullable String parsedValue, boolean m
     private static final Set<String> BOOLEANS = Set.of("True", "False", "TRUE", "FALSE");
     private static final Pattern INTEGRAL_NUMBER = Pattern.compile("(0|-?[1-9]\\d*)[.,]0");
 
+    private static final Pattern FIXED_DECIMALS = Pattern.compile("(0|-?[1-9]\\d*)([.,])00+");
+    private static final Pattern GROUPED_THOUSANDS = Pattern.compile("-?[1-9]\\d{0,2}[.,]000");
+
     /** Without a decimal mark or a plus sign, as in {@code 1E5}, the text is an identifier. */
     private static final Pattern EXPONENT_NUMBER = Pattern.compile("-?\\d([.,]\\d{1,40}[eE]\\+?|[eE]\\+)\\d{1,3}");
 
     /** Returns the scalar for an unquoted cell, or for the value of a partition directory. */
     public static @Nullable Object parseCell(String text, ReadOptions options) {
         return parseText(text, NULLS, options);
+    }
+
+    /**
+     * Like {@link #parseCell}, for delimited text, whose writer can give all floats a fixed number of decimals, as in {@code 1001.00}.
+     *
+     * @param hasFractions whether the column has a number that is not integral, and so holds amounts instead of identifiers
+     */
+    public static @Nullable Object parseField(
+            String text, char decimalMark, boolean hasFractions, ReadOptions options) {
+        Matcher parts = text.endsWith("00") ? FIXED_DECIMALS.matcher(text) : null;
+        if (parts == null || !parts.matches()) {
+            return parseCell(text, options);
+        }
+        boolean isGrouped = text.charAt(parts.start(2)) != decimalMark
+                && GROUPED_THOUSANDS.matcher(text).matches();
+        return isGrouped || (hasFractions && options.parsesValues() == null)
+                ? text
+                : resolveInteger(text, parts.group(1), options);
     }
 
     /** Returns the scalar for an element of a string array, which can hold nothing but text. */
@@ -44,10 +66,12 @@ public record AmbiguousText(String text, @Nullable String parsedValue, boolean m
         } else if (EXPONENT_NUMBER.matcher(text).matches()) {
             return parseExponentNumber(text, options);
         }
-        if (!text.endsWith("0") || !INTEGRAL_NUMBER.matcher(text).matches()) {
-            return text;
-        }
-        String digits = text.substring(0, text.length() - 2);
+        return text.endsWith("0") && INTEGRAL_NUMBER.matcher(text).matches()
+                ? resolveInteger(text, text.substring(0, text.length() - 2), options)
+                : text;
+    }
+
+    private static @Nullable Object resolveInteger(String text, String digits, ReadOptions options) {
         double number = Double.parseDouble(digits);
         // The conversion refuses such a float, unless its column is not stored.
         return Boolean.TRUE.equals(options.parsesValues()) && Math.abs(number) >= AttributeScalars.MIN_INEXACT_FLOAT

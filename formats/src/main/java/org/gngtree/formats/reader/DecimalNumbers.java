@@ -12,7 +12,7 @@ public final class DecimalNumbers {
 
     /** Excludes {@code Na}, which is the header of a sodium column. */
     private static final Pattern MISSING_VALUE =
-            Pattern.compile("(?i)[-+]?(nan|inf|infinity)|(?-i:NA|na)|n/a|null|none|#[a-z/0]+[!?]|#n/a|#nv");
+            Pattern.compile("(?i)[-+]?(nan|inf|infinity)|(?-i:NA|na|\\\\N)|n/a|null|none|#[a-z/0]+[!?]|#n/a|#nv");
 
     /** Excludes the units {@code [-]} and {@code [1/s]}. */
     private static final Pattern LIST = Pattern.compile("\\[(?!\\s*(-\\s*]|1\\s*/))\\s*([-+.\\d]|np\\.)[^\\[\\]]*]");

@@ -130,6 +130,16 @@ record TextHeader(int index, @Nullable String ambiguity) {
         return isSorted ? Optional.of("is sorted, unlike the next row") : Optional.empty();
     }
 
+    /** Returns whether {@code cells} have the values of {@code names}, which are numbers. Those of pandas' default names are ordinary coordinates. */
+    static boolean hasValuesOfNames(List<String> cells, List<String> names) {
+        return !names.isEmpty()
+                && !countsFromZero(names)
+                && names.stream().allMatch(DecimalNumbers::isNumber)
+                && Arrays.equals(
+                        Arrays.stream(parseNumbers(cells)).sorted().toArray(),
+                        Arrays.stream(parseNumbers(names)).sorted().toArray());
+    }
+
     /** Returns whether the first of {@code rows}, such as {@code 260,280}, can be the header below a full-width title. */
     static boolean canFollowTitle(List<TextLine> rows, int[] vectorIndexes) {
         return rows.size() > 2

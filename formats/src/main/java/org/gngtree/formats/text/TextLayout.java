@@ -124,6 +124,14 @@ final class TextLayout {
         return rows;
     }
 
+    /** Returns whether a sampled row has a number that is not integral in column {@code index}. */
+    boolean hasFractions(int index) {
+        return rows.stream()
+                .mapToDouble(
+                        row -> DecimalNumbers.parseNumber(row.getCell(index).replace(',', '.'), '.'))
+                .anyMatch(number -> !Double.isNaN(number) && number != Math.rint(number));
+    }
+
     boolean startsWithCoordinate() {
         return startsWithCoordinate;
     }
@@ -262,6 +270,10 @@ final class TextLayout {
                         + " is text above the numbers, but no header with one name for each of the " + sample.getWidth()
                         + " columns, including row names" + advice);
             }
+        }
+        if (TextHeader.hasValuesOfNames(rows.getFirst().listCells(vectorIndexes), options.listStoredNames())) {
+            ambiguityConsumer.accept("line " + lineNumber
+                    + " has the dataset's column names in another spelling, so it can be a header" + advice);
         }
         TextHeader.findHeaderEvidence(rows, vectorIndexes)
                 .ifPresent(evidence -> ambiguityConsumer.accept(

@@ -32,6 +32,7 @@ public final class TextReader extends RecordReader {
     private final TruncationCheck truncationCheck;
     private final RepeatedHeaderCheck repeatedHeaderCheck;
     private final BitSet vectorColumns = new BitSet();
+    private final BitSet fractionColumns = new BitSet();
     private final DoubleConsumer valueConsumer = this::addValue;
     private final long lastPreambleLine;
     private @Nullable TextLine row;
@@ -43,6 +44,9 @@ public final class TextReader extends RecordReader {
         this.layout = layout;
         this.options = options;
         Arrays.stream(layout.getVectorIndexes()).forEach(vectorColumns::set);
+        Arrays.stream(layout.getBinding().selectFileColumns(layout.getBinding().getValueIndexes()))
+                .filter(layout::hasFractions)
+                .forEach(fractionColumns::set);
         lastPreambleLine = layout.getPreamble().isEmpty()
                 ? 0
                 : layout.getPreamble().getLast().number();
@@ -70,6 +74,17 @@ public final class TextReader extends RecordReader {
         }
         TextLayout layout = TextDialect.selectLayout(input, samples, options);
         return new TextReader(input, layout, options).readFirstRow(layout.getBinding());
+    }
+
+    /** Returns the coordinates of the first row as they are written, or an empty list if a header precedes it or it has a list. */
+    public static List<String> listLeadingNumbers(InputFile input, ReadOptions options) throws IOException {
+        try (RowReader reader = open(input, options)) {
+            if (reader instanceof TextReader text && text.layout.getHeader() == null && text.row != null) {
+                List<String> cells = text.row.listCells(text.layout.getVectorIndexes());
+                return cells.stream().allMatch(DecimalNumbers::isNumber) ? cells : List.of();
+            }
+            return List.of();
+        }
     }
 
     @Override
@@ -123,7 +138,10 @@ public final class TextReader extends RecordReader {
     protected @Nullable Object readScalar(int index) throws InvalidVectorFileException {
         TextLine line = Objects.requireNonNull(row);
         String text = layout.getParser().parseText(line, getRowNumber(), index);
-        return text == null || line.quotedFields().get(index) ? text : AmbiguousText.parseCell(text, options);
+        return text == null || line.quotedFields().get(index)
+                ? text
+                : AmbiguousText.parseField(
+                        text, layout.getParser().getDecimalMark(), fractionColumns.get(index), options);
     }
 
     @Override
