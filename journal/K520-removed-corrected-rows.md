@@ -10,7 +10,7 @@ from before the removal. After `recover-deletions`, the rows were served with th
 **Fix.** No file has the new values, so the rows can only be withheld. The rewritten edit file still has their ids. The decision looks for live rows among those whose
 chunk is intact but older than the correction, and which no successor with that correction spans.
 
-- If the lost history has deleted them, they are deleted again, even with `--discard`. They were erased.
+- If the lost history has deleted them, `--apply` deletes them again. So did `--discard`, until [K1151](K1151-discard-deletes-stale-rows.md).
 - Otherwise the decision fails with 409 and names them, and the dataset stays undecided. `--accept-missing-rows` deletes them.
 
 The first version examined only intact chunks. `RestoreModelTest` then found a lost merged chunk that was assembled from its pieces, one of which predated an erased correction.

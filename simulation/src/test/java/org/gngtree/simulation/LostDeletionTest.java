@@ -404,22 +404,30 @@ class LostDeletionTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void deletedRowsWhoseCorrectionIsErasedDoNotReturn(boolean applies) {
-        assertThat(readPersonAfterRestore(
-                        () -> scenario.deletePersons(CORRECTED_PERSON), () -> scenario.recoverDeletions(applies)))
+        assertThat(readPersonAfterRestore(() -> scenario.deletePersons(CORRECTED_PERSON), () -> {
+                    if (applies) {
+                        scenario.recoverDeletions(true);
+                    } else {
+                        acceptStaleRows(false);
+                    }
+                }))
                 .isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void rowsOfARemovedFileDoNotReturnWithTheirOldValues(boolean applies) {
-        assertThat(readPersonAfterRestore(() -> scenario.removeFile(2), () -> {
-                    assertThatThrownBy(() -> scenario.recoverDeletions(applies))
-                            .hasMessageContaining("200 rows of dataset 'persons' with ids from 2000 to 2199");
-                    assertThatThrownBy(this::countHits).hasMessageContaining("recover-deletions");
-                    client.callWithRetries("accept", api -> api.recoverDeletions(DATASET, applies, true, "accept"));
-                    client.sleep(Duration.ofSeconds(3));
-                }))
+        assertThat(readPersonAfterRestore(() -> scenario.removeFile(2), () -> acceptStaleRows(applies)))
                 .isEmpty();
+    }
+
+    /** The decision must name the rows of the second file before it drops them. */
+    private void acceptStaleRows(boolean applies) {
+        assertThatThrownBy(() -> scenario.recoverDeletions(applies))
+                .hasMessageContaining("200 rows of dataset 'persons' with ids from 2000 to 2199");
+        assertThatThrownBy(this::countHits).hasMessageContaining("recover-deletions");
+        client.callWithRetries("accept", api -> api.recoverDeletions(DATASET, applies, true, "accept"));
+        client.sleep(Duration.ofSeconds(3));
     }
 
     @Test

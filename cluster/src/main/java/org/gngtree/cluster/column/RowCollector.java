@@ -1,12 +1,14 @@
 package org.gngtree.cluster.column;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.gngtree.core.attributes.AttributeColumn;
 import org.gngtree.core.attributes.AttributeType;
 import org.gngtree.core.attributes.ColumnBuilder;
@@ -43,6 +45,19 @@ public final class RowCollector {
             Arrays.stream(valueIndexes).forEach(row -> builder.addRow(column, row));
         });
         rows.addRows(source, selected, 0, selected.length);
+    }
+
+    /** Returns a copy whose rows are in id order. */
+    public RowCollector sortRows() {
+        int[] order = IntStream.range(0, rows.getRowCount())
+                .boxed()
+                .sorted(Comparator.comparingLong(rows::getId))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        RowCollector sorted = new RowCollector(rows.getDimension(), order.length);
+        sorted.addRows(rows, order, buildColumns(), order);
+        sorted.omittedKeys.addAll(omittedKeys);
+        return sorted;
     }
 
     /** Returns the keys of the columns of which {@link #omitOtherTypes} has omitted a value. */

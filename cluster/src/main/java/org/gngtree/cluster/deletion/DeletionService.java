@@ -100,13 +100,15 @@ public final class DeletionService {
         }
         ChunkRecovery chunks = new ChunkRecovery(node, orphans, committer.edits);
         IdSet deletedIds = EditFile.uniteDeletedIds(lostSections);
+        IdSet repeatedIds = applies ? deletedIds : IdSet.fromIds();
         ChunkRecovery.StaleRows staleRows = chunks.findStaleRows(
                 catalogClient.readLatest().requireDataset(dataset),
                 orphaned,
                 OrphanedEdits.selectNewestSections(files),
-                applies ? deletedIds : IdSet.fromIds());
-        recovery.deleteStaleRows(staleRows.ids(), acceptsMissingRows ? null : deletedIds, key);
-        Optional<ApiException> missingRows = chunks.recoverChunks(dataset, staleRows.lostChunks(), acceptsMissingRows);
+                repeatedIds);
+        recovery.deleteStaleRows(staleRows.ids(), acceptsMissingRows ? null : repeatedIds, key);
+        Optional<ApiException> missingRows =
+                chunks.recoverChunks(dataset, staleRows.lostChunks(), repeatedIds, acceptsMissingRows);
         Optional<Long> revision;
         long unexaminedRowCount;
         try {

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.erasure;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ import org.gngtree.cluster.catalog.SnapshotChunks;
 import org.gngtree.cluster.catalog.SnapshotKey;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditCache;
+import org.gngtree.cluster.edit.EditFile;
 import org.gngtree.cluster.edit.EditSection;
 import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.erasure.ChunkSuccessors.Range;
@@ -55,14 +58,18 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
      * <p>A lost chunk of which the successors, if any, lack rows that no known edit has deleted is replaced only if {@code acceptsMissingRows}.
      * Otherwise the result names those rows. It is thrown if such a chunk has a folded correction, or is one of {@code staleChunks},
      * which are lost and must be replaced even without a successor.
+     *
+     * <p>The new chunk keeps the rows of lost deletions, other than {@code repeatedIds}. See {@link #selectReturningIds}.
      */
-    public Optional<ApiException> recoverChunks(String name, Set<String> staleChunks, boolean acceptsMissingRows) {
+    public Optional<ApiException> recoverChunks(
+            String name, Set<String> staleChunks, IdSet repeatedIds, boolean acceptsMissingRows) {
         Catalog initial = node.catalogClient().readLatest();
         Set<String> absentChunks = listAbsentChunks(
                 initial,
                 initial.requireDataset(name).input().files().stream()
                         .flatMap(file -> file.chunks().stream())
                         .toList());
+        boolean isFirstPass = true;
         for (int failureCount = 0; failureCount < MAX_FAILURE_COUNT; ) {
             Catalog catalog = node.catalogClient().readLatest();
             Dataset dataset = catalog.requireDataset(name);
@@ -112,10 +119,24 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             if (refusal.isPresent() && incompleteChunks.stream().anyMatch(foldedChunks::contains)) {
                 throw refusal.get();
             }
-            List<ChunkReplacer.Task> tasks = Stream.concat(
+            List<Chunk> replacedChunks = Stream.concat(
                             foldedChunks.stream(), incompleteChunks.stream().filter(_ -> acceptsMissingRows))
                     .distinct()
-                    .limit(ChunkReplacer.countBatchChunks(catalog))
+                    .toList();
+            int batchSize = ChunkReplacer.countBatchChunks(catalog);
+            Map<Chunk, IdSet> omittedIdsByChunk = new LinkedHashMap<>();
+            // The first pass examines all chunks, so that a refusal names all rows.
+            replacedChunks.stream()
+                    .limit(isFirstPass ? Long.MAX_VALUE : batchSize)
+                    .filter(chunk -> !incompleteChunks.contains(chunk))
+                    .forEach(chunk -> omittedIdsByChunk.put(
+                            chunk, gapFinder.findOmittedIds(chunk, successors.selectRanges(chunk), repeatedIds)));
+            isFirstPass = false;
+            omittedIdsByChunk.values().removeIf(IdSet::isEmpty);
+            Map<Chunk, IdSet> returningIdsByChunk =
+                    selectReturningIds(name, omittedIdsByChunk, absentChunks, sections, acceptsMissingRows);
+            List<ChunkReplacer.Task> tasks = replacedChunks.stream()
+                    .limit(batchSize)
                     .map(chunk -> {
                         if (incompleteChunks.contains(chunk)) {
                             return createTask(
@@ -125,7 +146,8 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                         return fillGaps(
                                 catalog,
                                 createTask(chunk, successors.findSources(ranges)),
-                                gapFinder.listGaps(chunk, ranges));
+                                gapFinder.listGaps(chunk, ranges),
+                                returningIdsByChunk.getOrDefault(chunk, IdSet.fromIds()));
                     })
                     .toList();
             if (tasks.isEmpty()) {
@@ -137,6 +159,65 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 ErrorCode.UNAVAILABLE,
                 "the workers have not recovered the chunks of dataset '" + name
                         + "' from the orphaned files; repeat the request");
+    }
+
+    /**
+     * Returns those of the deleted rows in {@code omittedIdsByChunk} that can be copied from their chunk. Throws if a chunk may have the last
+     * copy of another one, unless {@code acceptsLoss}. See journal/K1150-discard-drops-unerased-rows.md.
+     */
+    private Map<Chunk, IdSet> selectReturningIds(
+            String dataset,
+            Map<Chunk, IdSet> omittedIdsByChunk,
+            Set<String> absentChunks,
+            List<EditSection> sections,
+            boolean acceptsLoss) {
+        List<Chunk> lostChunks = selectLostChunks(List.copyOf(omittedIdsByChunk.keySet()));
+        Map<Chunk, IdSet> returningIdsByChunk = new HashMap<>();
+        Map<String, List<IdSet>> droppedIdsByReason = new LinkedHashMap<>();
+        omittedIdsByChunk.forEach((chunk, omittedIds) -> {
+            if (lostChunks.contains(chunk) && absentChunks.contains(chunk.blobName())) {
+                return;
+            }
+            IdSet returningIds = IdSet.fromIds();
+            String reason;
+            if (!canReadChunk(chunk)) {
+                reason = "may be in a file that no running worker can read; start and adopt all workers";
+            } else if (node.getCatalog().resolveFeatureLevel() < FeatureLevels.LEVEL_2) {
+                reason = "can return only at feature level 2; run 'gngtree cluster finalize-upgrade'";
+            } else {
+                returningIds = omittedIds.subtractSet(IdSet.uniteSets(Stream.concat(
+                                sections.stream()
+                                        .filter(section -> predatesCorrection(chunk, section))
+                                        .map(EditSection::findValuelessIds),
+                                chunk.corrections().stream()
+                                        .map(correction -> loadValuelessIds(correction.editFileName())))
+                        .toList()));
+                reason = "would return with values that a correction has erased; use --apply";
+            }
+            returningIdsByChunk.put(chunk, returningIds);
+            if (returningIds.countIds() < omittedIds.countIds()) {
+                droppedIdsByReason
+                        .computeIfAbsent(reason, _ -> new ArrayList<>())
+                        .add(omittedIds.subtractSet(returningIds));
+            }
+        });
+        if (!droppedIdsByReason.isEmpty() && !acceptsLoss) {
+            StringJoiner message = new StringJoiner(
+                    ". ", "", ", or drop these rows for good with --accept-missing-rows (accept_missing_rows=true)");
+            droppedIdsByReason.forEach((reason, sets) -> {
+                IdSet ids = IdSet.uniteSets(sets);
+                message.add(ids.countIds() + " deleted rows of dataset '" + dataset + "' with ids from "
+                        + ids.getMinId() + " to " + ids.getMaxId() + " " + reason);
+            });
+            throw new ApiException(ErrorCode.CONFLICT, message.toString());
+        }
+        return returningIdsByChunk;
+    }
+
+    private boolean canReadChunk(Chunk chunk) {
+        return chunk.listBlobNames().stream()
+                .flatMap(name -> Stream.ofNullable(node.getCatalog().blobs().get(name)))
+                .allMatch(file -> canReadFile(file.name(), file.replicas()));
     }
 
     /** Returns whether a chunk was replaced. Throws if a successor has values that contradict the schema, unless they may be dropped. */
@@ -171,6 +252,7 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
             Dataset dataset, OrphanedEdits orphaned, List<EditSection> sections, IdSet ignoredIds) {
         ChunkSuccessors successors = new ChunkSuccessors(node, orphaned);
         List<Chunk> chunks = SnapshotChunks.selectRetained(dataset).listChunks();
+        IdSet deletedIds = EditFile.uniteDeletedIds(sections);
         Map<Chunk, IdSet> idsByChunk = new LinkedHashMap<>();
         for (EditSection section : sections) {
             IdSet valuelessIds = section.findValuelessIds().subtractSet(ignoredIds);
@@ -178,8 +260,16 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
                 long[] ids = valuelessIds.listIds(chunk.firstId(), chunk.getLastId());
                 if (ids.length > 0 && predatesCorrection(chunk, section)) {
                     Collection<Range> ranges = successors.selectRanges(chunk);
+                    // A successor spans the deleted rows that it has omitted.
+                    IdSet omittedIds = successors.subtractRows(
+                            IdSet.fromIds(Arrays.stream(ids)
+                                    .filter(deletedIds::containsId)
+                                    .toArray()),
+                            ranges);
+                    boolean hasOmittedRows = !omittedIds.isEmpty() && canReadChunk(chunk);
                     IdSet staleIds = IdSet.fromIds(Arrays.stream(ids)
-                            .filter(id -> ranges.stream().noneMatch(range -> range.hasCorrection(id, section)))
+                            .filter(id -> (hasOmittedRows && omittedIds.containsId(id))
+                                    || ranges.stream().noneMatch(range -> range.hasCorrection(id, section)))
                             .toArray());
                     idsByChunk.merge(chunk, staleIds, (first, second) -> IdSet.uniteSets(List.of(first, second)));
                 }
@@ -368,14 +458,19 @@ public record ChunkRecovery(NodeContext node, OrphanService orphans, EditCache e
         return new ChunkReplacer.Task(new InputReaders.ErasableChunk(chunk, foldedRevision), sources);
     }
 
-    /** Adds the files of the chunk itself as the source of each of {@code gaps}. */
-    private static ChunkReplacer.Task fillGaps(Catalog catalog, ChunkReplacer.Task task, List<Gap> gaps) {
+    /** Adds the files of the chunk itself as the source of each of {@code gaps}, and of {@code returningIds}. */
+    private static ChunkReplacer.Task fillGaps(
+            Catalog catalog, ChunkReplacer.Task task, List<Gap> gaps, IdSet returningIds) {
         ChunkRewriter.Source listed = ChunkRewriter.Source.fromChunk(catalog, task.erasable());
         return new ChunkReplacer.Task(
                 task.erasable(),
-                Stream.concat(
+                Stream.of(
                                 task.sources().stream(),
-                                gaps.stream().map(gap -> listed.withUsedIds(gap.firstId(), gap.lastId())))
+                                gaps.stream().map(gap -> listed.withUsedIds(gap.firstId(), gap.lastId())),
+                                Stream.of(returningIds)
+                                        .filter(ids -> !ids.isEmpty())
+                                        .map(listed::withUsedIds))
+                        .flatMap(sources -> sources)
                         .sorted(Comparator.comparingLong(ChunkRewriter.Source::firstUsedId))
                         .toList());
     }

@@ -142,14 +142,20 @@ public final class ChunkRewriter {
                 + request.sources.stream()
                         .mapToLong(source -> estimateSourceBytes(request, source))
                         .sum();
+        boolean needsSorting = request.sources.stream().anyMatch(source -> source.usedIds != null);
+        if (needsSorting) {
+            byteCount *= 2;
+        }
         node.memory().checkAffordable(byteCount, "rewriting chunk " + chunk.blobName());
         List<Blob> localFiles = new ArrayList<>();
         Result result;
         try (var _ = node.memory().reserveBytes(MemoryPool.IMPORTS, byteCount)) {
-            RowCollector collector = new RowCollector(dimension, maxRowCount);
-            collector.omitOtherTypes(
-                    DatasetColumns.listColumns(owner.getSchema().attributeColumns()));
-            request.sources.forEach(source -> readKeptRows(request, source, erasedIds, collector));
+            RowCollector appended = new RowCollector(dimension, maxRowCount);
+            appended.omitOtherTypes(DatasetColumns.listColumns(owner.getSchema().attributeColumns()));
+            request.sources.forEach(source -> readKeptRows(request, source, erasedIds, appended));
+            RowCollector collector = needsSorting
+                    ? node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, appended::sortRows)
+                    : appended;
             RowBlock rows = collector.getRows();
             if (rows.getRowCount() == 0) {
                 return Result.createEmpty(request);
@@ -288,6 +294,7 @@ public final class ChunkRewriter {
         CorrectedColumns columns = new CorrectedColumns(columnFile, source.firstId, corrections);
         long firstId = Math.max(source.firstUsedId, request.boundaryIds[0]);
         long lastId = Math.min(source.lastUsedId, request.findEndId() - 1);
+        IdSet usedIds = source.usedIds == null ? null : IdSet.fromBytes(source.usedIds);
         int blockRowCount = Math.max(1, BLOCK_BYTES / Float.BYTES / file.getDimension());
         long contentHash = 0;
         for (int start = 0; start < file.getRowCount(); start += blockRowCount) {
@@ -297,6 +304,7 @@ public final class ChunkRewriter {
             int[] keptRows = IntStream.range(0, rows.getRowCount())
                     .filter(row -> rows.getId(row) >= firstId
                             && rows.getId(row) <= lastId
+                            && (usedIds == null || usedIds.containsId(rows.getId(row)))
                             && !erasedIds.containsId(rows.getId(row)))
                     .toArray();
             collector.addRows(
@@ -395,6 +403,7 @@ public final class ChunkRewriter {
      * The files that hold the rows of a chunk from {@code firstId} on, of which those from {@code firstUsedId} to {@code lastUsedId} are used.
      *
      * @param listed null if the files stem from a lost compaction or merge, and so may lack rows that the catalog counts
+     * @param usedIds null, or the encoded {@link IdSet} to which the used rows are limited. No other source has them, but it can span them
      */
     record Source(
             Blob rowFile,
@@ -402,7 +411,8 @@ public final class ChunkRewriter {
             long firstId,
             InputReaders.@Nullable ErasableChunk listed,
             long firstUsedId,
-            long lastUsedId) {
+            long lastUsedId,
+            @SinceLevel(FeatureLevels.LEVEL_2) byte @Nullable [] usedIds) {
         /** The rows of a lost chunk come from its partial file. */
         static Source fromChunk(Catalog catalog, InputReaders.ErasableChunk erasable) {
             Chunk chunk = erasable.chunk();
@@ -413,11 +423,16 @@ public final class ChunkRewriter {
                     chunk.firstId(),
                     erasable,
                     chunk.firstId(),
-                    chunk.getLastId());
+                    chunk.getLastId(),
+                    null);
         }
 
         Source withUsedIds(long newFirstId, long newLastId) {
-            return new Source(rowFile, columnFile, firstId, listed, newFirstId, newLastId);
+            return new Source(rowFile, columnFile, firstId, listed, newFirstId, newLastId, null);
+        }
+
+        Source withUsedIds(IdSet ids) {
+            return new Source(rowFile, columnFile, firstId, listed, ids.getMinId(), ids.getMaxId(), ids.toBytes());
         }
 
         long getColumnBytes() {
@@ -433,7 +448,7 @@ public final class ChunkRewriter {
      * Asks for chunk {@code index} of the open import {@code ownerId}.
      *
      * @param erasable has the edits of the rows, and the kind of their column file
-     * @param sources in id order
+     * @param sources ordered by their first used id
      * @param boundaryIds ascending; the chunk gets the ids from the first of them to below the last
      * @param acceptsOmission true if values that contradict the schema may be dropped, and otherwise null. Without it, an orphaned source
      *     with such a value gets {@link ErrorCode#INVALID_REQUEST}

@@ -130,7 +130,8 @@ final class ChunkSuccessors {
                         range.successor.firstId,
                         null,
                         range.firstId,
-                        range.lastId))
+                        range.lastId,
+                        null))
                 .toList();
     }
 
@@ -141,6 +142,14 @@ final class ChunkSuccessors {
                 .mapToLong(row -> range.successor.firstId + ids.getOffset(row))
                 .filter(id -> range.firstId <= id && id <= range.lastId)
                 .toArray());
+    }
+
+    /** Returns those of {@code ids} for which {@code ranges} have no row. Loads the row files that span one. */
+    IdSet subtractRows(IdSet ids, Collection<Range> ranges) {
+        return ids.subtractSet(IdSet.uniteSets(ranges.stream()
+                .filter(range -> ids.intersectsRange(range.firstId, range.lastId))
+                .map(this::loadRowIds)
+                .toList()));
     }
 
     private Blob describeFile(String name) {

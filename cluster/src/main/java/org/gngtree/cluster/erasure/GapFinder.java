@@ -20,6 +20,7 @@ final class GapFinder {
     private final List<Edit> listedEdits;
     private final ChunkSuccessors successors;
     private final List<EditSection> orphanedSections;
+    private final IdSet listedDeletedIds;
     private final IdSet deletedIds;
 
     GapFinder(EditCache edits, Dataset dataset, ChunkSuccessors successors, List<EditSection> orphanedSections) {
@@ -27,8 +28,8 @@ final class GapFinder {
         this.successors = successors;
         this.orphanedSections = orphanedSections;
         listedEdits = dataset.input().edits().edits();
-        deletedIds = IdSet.uniteSets(
-                List.of(EditFile.uniteDeletedIds(orphanedSections), edits.loadReadableIds(listedEdits)));
+        listedDeletedIds = edits.loadReadableIds(listedEdits);
+        deletedIds = IdSet.uniteSets(List.of(EditFile.uniteDeletedIds(orphanedSections), listedDeletedIds));
     }
 
     /** Returns the id ranges of {@code chunk} that none of the ascending {@code ranges} spans, unless they are known to have no live row. */
@@ -52,6 +53,21 @@ final class GapFinder {
                                 .orElse(false)
                 ? List.of()
                 : gaps;
+    }
+
+    /** Returns the ids of {@code chunk}, other than {@code ignoredIds}, that only an orphaned edit has deleted, and that neither {@code ranges} nor their gaps have. */
+    IdSet findOmittedIds(Chunk chunk, Collection<Range> ranges, IdSet ignoredIds) {
+        IdSet ids = deletedIds
+                .selectChunks(List.of(chunk))
+                .subtractSet(listedDeletedIds)
+                .subtractSet(ignoredIds);
+        if (ids.isEmpty()) {
+            return ids;
+        }
+        IdSet gapIds = IdSet.uniteSets(listGaps(chunk, ranges).stream()
+                .map(gap -> IdSet.fromIds(ids.listIds(gap.firstId, gap.lastId)))
+                .toList());
+        return successors.subtractRows(ids.subtractSet(gapIds), ranges);
     }
 
     /** Returns the number of live rows of {@code chunk} that {@code ranges} have, or that an orphaned edit has deleted. Throws if a file is unreadable. */
