@@ -189,7 +189,7 @@ public final class OrphanedFiles {
                         .count(),
                 lastEditOwners,
                 isLevel2 ? editOwners : null,
-                isLevel2 && isReplaced && LostEdits.dependsOnDirectory(catalog, nodeName) ? Boolean.TRUE : null);
+                (isLevel2 && isReplaced && LostEdits.dependsOnDirectory(catalog, nodeName)) ? Boolean.TRUE : null);
     }
 
     public boolean isMarked(String name) {
