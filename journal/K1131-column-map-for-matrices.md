@@ -12,4 +12,6 @@ That covers all matrices, a single list that stands for several axes, and header
 **Rejected.** Refusing every entry that affects no file. A script that always passes `width=Breite` would fail on a night with only matrices, which it reads correctly.
 For that reason a map with a number beyond the dimension is accepted too: it can only mean a wider table.
 
+**Limit.** For the same reason, a misspelled `COLUMN` is still dropped for a table that also has `NAME`. The intended column then shows in the message about omitted columns.
+
 **Tests.** `ColumnOptionCheckTest`: the two that start with `refusesColumnMap` failed before, and two others check what stays accepted.

@@ -64,3 +64,5 @@ pq.write_table(
     pa.table({"x": [0.5], "day": pa.array([pd.Timestamp("2020-01-01 05:00Z")], pa.timestamp("us", "EST"))}),
     "samples/values-short-zone.parquet",
 )
+periods = {"day": pd.period_range("2020-01-31", periods=1, freq="D"), "age": pd.to_timedelta(["1 day"])}
+pd.DataFrame({"x": [0.5], "key": [7], **periods}).to_parquet("samples/values-periods.parquet")

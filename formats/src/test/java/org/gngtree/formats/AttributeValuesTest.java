@@ -238,6 +238,18 @@ class AttributeValuesTest {
                 .containsExactly(List.of("2019-12-31T18:30:00Z"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"day", "age"})
+    void parquetPeriodOrDurationIsNoInteger(String name) throws IOException {
+        InputFile input = describeSample("values-periods.parquet");
+        ReadOptions label = selectAttributes().toBuilder().setLabelColumn(name).build();
+
+        assertThatThrownBy(() -> readAttributes(input, selectAttributes(name)))
+                .hasMessageContainingAll("'" + name + "'", "periods or durations");
+        assertThatThrownBy(() -> readLabels(input, label)).hasMessageContaining("periods or durations");
+        assertThat(readAttributes(input, selectAttributes("key"))).containsExactly(List.of(7L));
+    }
+
     @Test
     void parquetZoneCanHaveAShortName() throws IOException {
         assertThat(readAttributes(describeSample("values-short-zone.parquet"), selectAttributes("day")))

@@ -111,7 +111,14 @@ final class ParquetSchema {
                         location,
                         "the attribute column '" + names.get(index) + "' must hold strings, integers, UUIDs or dates");
             } else if (ParquetColumn.hasZone(columns.get(index))) {
-                zonesByColumn.put(index, ArrowTimeZones.findZone(location, metadata, names.get(index)));
+                zonesByColumn.put(index, ArrowSchema.findZone(location, metadata, names.get(index)));
+            } else if (ParquetColumn.isNumeric(columns.get(index))
+                    && ArrowSchema.countsTimeUnits(location, metadata, names.get(index))) {
+                throw new InvalidVectorFileException(
+                        location,
+                        "column '" + names.get(index)
+                                + "' holds periods or durations, which are stored as counts of a unit;"
+                                + " convert it to dates, strings or integers");
             }
         }
         return binding;
