@@ -18,7 +18,11 @@ With the heartbeat interval of workers patched to 4 s, the test failed with CI's
 | It refuses files until then | An import right after the start fails |
 | **The store registers the directories before it creates a file** | One rule for every writer |
 
-**Fix.** `BlobStore` runs `NodeRegistrar.registerDirectories` before it creates a file. That is a lookup in the worker's replica of the catalog, unless a directory is missing there.
+**Fix.** `BlobStore` runs `NodeRegistrar.registerDirectories` before it creates a file that an erasure must delete. That is a lookup in the worker's replica of the catalog, unless a directory is missing there.
+
+**A regression of the first version.** It stopped every file, and an independent model tester (operator) showed within the hour that this undid [K880](K880-restore-of-deleted-dataset.md).
+After a restore, a worker turns its archived edits into files once, and ignores a failure. A worker that the backup lacks cannot register while the leader still waits for the others, so the deleted rows were served.
+Archives and edit files with only ids are now exempt (`BlobStoreTest.failingWriteBarrierStopsOnlyFilesThatAnErasureMustDelete`). By reading, a write error of all three holders at that moment has the same effect.
 
 **Cost.** A worker that starts with a new directory while there is no leader stores nothing, and its first query of a version waits up to 8 s for the attempt to store the manifest (by reading).
 

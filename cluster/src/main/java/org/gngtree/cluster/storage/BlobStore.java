@@ -22,6 +22,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.ByteSource;
@@ -92,7 +93,10 @@ public final class BlobStore {
         });
     }
 
-    /** Has {@code barrier}, which may block or throw, run before the creation of each file except those of the {@link DiskProbe}. */
+    /**
+     * Has {@code barrier}, which may block or throw, run before the creation of each file that an erasure must delete. Archives and edit files with
+     * only ids are exempt: a worker writes them while the leader of a restored catalog still refuses requests.
+     */
     public void setWriteBarrier(Runnable barrier) {
         writeBarrier = barrier;
     }
@@ -312,7 +316,9 @@ public final class BlobStore {
 
     /** Stores {@code bytes} durably as blob {@code name}. */
     public Blob storeBytes(String name, byte[] bytes) {
-        try (TemporaryFile file = createTemporaryFile(bytes.length)) {
+        try (TemporaryFile file = BlobNames.hasOnlyIds(name)
+                ? createWithoutBarrier(bytes.length, false)
+                : createTemporaryFile(bytes.length)) {
             file.appendBytes(ByteBuffer.wrap(bytes));
             return file.commitAs(name);
         }
@@ -333,7 +339,7 @@ public final class BlobStore {
 
     /** Stores {@code bytes} durably as {@code archived-<name>}, which is no blob: nothing replicates, reports or collects it. */
     public void archiveBytes(String name, byte[] bytes) {
-        try (TemporaryFile file = createTemporaryFile(bytes.length)) {
+        try (TemporaryFile file = createWithoutBarrier(bytes.length, false)) {
             file.appendBytes(ByteBuffer.wrap(bytes));
             file.commitFile(ARCHIVE_PREFIX + name, false);
             archivedNames.add(name);
@@ -375,6 +381,10 @@ public final class BlobStore {
     /** Like {@link #createTemporaryFile(long)}, and writes through the page cache if {@code isCached}. */
     public TemporaryFile createTemporaryFile(long expectedBytes, boolean isCached) {
         writeBarrier.run();
+        return createWithoutBarrier(expectedBytes, isCached);
+    }
+
+    private TemporaryFile createWithoutBarrier(long expectedBytes, boolean isCached) {
         return createFile(UnaryOperator.identity(), expectedBytes, isCached, new TemporaryFile.WriteListener() {
             @Override
             public void recordFailure(long acceptedBytes, IOException error) {

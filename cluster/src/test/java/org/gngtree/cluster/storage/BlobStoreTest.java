@@ -21,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -86,6 +87,22 @@ class BlobStoreTest {
     void closeScheduler() {
         diskRecovery.complete(true);
         scheduler.close();
+    }
+
+    @Test
+    void failingWriteBarrierStopsOnlyFilesThatAnErasureMustDelete() {
+        String idsName = BlobNames.getEditName(2, false, "a", 1);
+        store.setWriteBarrier(() -> {
+            throw new IllegalStateException("no leader");
+        });
+
+        store.archiveBytes(idsName, CONTENTS);
+        store.storeBytes(idsName, store.readArchivedBytes(idsName));
+
+        assertThat(store.readBytes(idsName)).isEqualTo(CONTENTS);
+        assertThatThrownBy(() -> store.storeBytes(BlobNames.getEditName(3, true, "a", 1), CONTENTS))
+                .hasMessage("no leader");
+        assertThatThrownBy(() -> store.createTemporaryFile(1)).hasMessage("no leader");
     }
 
     @ParameterizedTest
