@@ -142,6 +142,7 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 | | [seed-dependent-tests](seed-dependent-tests.md) | Scripted tests that failed on other seeds |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
 | | [largest-requests](largest-requests.md) | The largest request of every route, at once |
+| | [cost-growth](cost-growth.md) | Ten times the corrections, datasets and attribute bytes |
 | | [final-check-0.5.0](final-check-0.5.0.md) | The independent check of release 0.5.0 |
 | | [standard-load](standard-load.md) | Sizing range queries and checking answers at full size |
 | | [nights-benchmark](nights-benchmark.md) | Appending rows between rebuilds, and counting bytes in the kernel |
@@ -607,3 +608,26 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K1104](K1104-earlier-erasure-hides-deletion.md): during an earlier erasure, `orphan export` wrote a person who was deleted after a restore
 - [K1105](K1105-revived-import-blocks-edits.md): an import that a restore revives blocks the edits of its dataset
 - [K1106](K1106-erasure-race-in-a-test.md): a test's erasure of a disk raced with its running member
+- [K1107](K1107-files-before-directory-registration.md): a worker stored rows in a directory that the catalog did not know
+- [K1111](K1111-repeated-import-escapes-decision.md): the decision overlooked a lost file that was imported again
+- [K1112](K1112-newer-backup-escapes-deletion.md): a deletion after the restore of an older backup missed the files of a newer one
+- [K1113](K1113-lost-dataset-undoes-deletion.md): the edits of a lost or recreated dataset protected nothing
+- [K1115](K1115-erasure-status-omits-build.md): the erasure status omitted a running build that blocked it
+- [K1116](K1116-elections-restart-lease-wait.md): repeated elections keep an edit pending
+- [K1117](K1117-repair-repeats-failed-targets.md): repair kept returning to workers that had failed
+- [K1120](K1120-slow-mark-lost-in-a-hang.md): a worker with a slow disk got its searches back after that disk had hung
+- [K1121](K1121-correction-bursts.md): the traffic of a burst of corrections grows with its square
+- [K1130](K1130-numeric-query-header.md): a query file's numeric header became query 0
+- [K1131](K1131-column-map-for-matrices.md): `--column-map` did not reorder a matrix
+- [K1132](K1132-fixed-decimals.md): `1001.000000` became another person than `1001`
+- [K1133](K1133-float32-identifiers.md): a float32 identifier of 2^24 or more was stored as exact
+- [K1134](K1134-reply-cut-in-its-header.md): Python took a reply that was cut in its header for an empty success
+- [K1135](K1135-null-of-database-dumps.md): `\N` became a person, whose rows `--replace-by` deleted
+- [K1136](K1136-parquet-periods.md): periods and durations in Parquet became integers
+- [K1139](K1139-date-as-a-bound.md): a bound at midnight without a zone misplaced the rows of that instant
+- [K1140](K1140-restore-forgets-erasure.md): a decision forgot the erasure of rows that the lost history had rewritten
+- [K1141](K1141-old-directory-keeps-erased-rows.md): a directory from before an erasure kept its rows unnoticed
+- [K1142](K1142-copies-count-as-witnesses.md): workers on copies counted as witnesses of lost edits
+- [K1143](K1143-omitted-ids-count-as-lost.md): ids that an export had omitted counted as lost rows
+- [K1150](K1150-discard-drops-unerased-rows.md): `--discard` dropped deleted rows that a file still had
+- [K1151](K1151-discard-deletes-stale-rows.md): `--discard` deleted corrected rows without a message
