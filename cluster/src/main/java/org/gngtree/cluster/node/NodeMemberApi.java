@@ -126,7 +126,8 @@ final class NodeMemberApi implements MemberApi {
             }
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
-                    name + " is readmitted; start it, and repeat this request to make it a voter");
+                    name
+                            + " is readmitted; start it with an empty data directory, and repeat this request to make it a voter");
         }
         // The error is retryable, because the node may be starting.
         if (member == null || catalogClient.hasHeartbeatTimedOut(name)) {
