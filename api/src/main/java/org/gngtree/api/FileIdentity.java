@@ -102,6 +102,13 @@ public record FileIdentity(
         return state == FileState.REMOVED_AFTER_CORRECTION && columnDigest != null;
     }
 
+    /** Returns whether the corrected version of this file is accepted despite {@code revision}, which has its vectors. */
+    public boolean supersedesRevision(FileIdentity revision) {
+        return acceptsCorrectedCopy()
+                && revision.id < id
+                && !revision.resolveState().hasRows();
+    }
+
     /** Returns the refusal of the file at {@code location}, which is another version of this one. {@code relation} says why. */
     public String describeConflict(String location, String dataset, String relation) {
         FileState current = resolveState();

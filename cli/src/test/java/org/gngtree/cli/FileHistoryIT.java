@@ -109,6 +109,12 @@ class FileHistoryIT extends ImportFixture {
                 .assertFailure("removed after a correction", FileIdentity.FORCED_IMPORT_ADVICE);
         runImport(writeFile("rows.csv", rows.replace(lastPerson, "new"))).assertSuccess();
         assertRowCount(runCommand("status"), LONG_FILE_ROW_COUNT);
+
+        runCommand("update-rows", "--filter", Filter.createEqual("person", "new"), "--set", "{\"person\": \"newer\"}")
+                .assertSuccess();
+        runCommand("remove-file", "--id", 2).assertSuccess();
+        runImport(writeFile("rows.csv", rows.replace(lastPerson, "newer"))).assertSuccess();
+        assertRowCount(runCommand("status"), LONG_FILE_ROW_COUNT);
     }
 
     private void applyRandomStep() throws IOException {

@@ -159,6 +159,27 @@ class ReturningFileTest {
         });
     }
 
+    @ParameterizedTest(name = "a version keeps the first file: {0}, the second correction sets {1}")
+    @CsvSource({"false, c", "true, c", "false, a", "true, a"})
+    void secondCorrectedVersionIsAppended(boolean hasVersion, String person) {
+        scenario.scripted.runUnchecked(() -> {
+            assertThat(tryImport("original", 1, PERSON)).isTrue();
+            if (hasVersion) {
+                scenario.awaitBuild(scenario.submitBuild());
+            }
+            correctPerson();
+            scenario.removeFile(1);
+            assertThat(tryImport("first", 1, Map.of("person", "b"))).isTrue();
+            correctValues("b", Map.of("person", person));
+            scenario.removeFile(2);
+
+            assertThat(tryImport("first", 1, Map.of("person", "b"))).isFalse();
+            assertThat(tryImport("uncorrected", 1, Map.of("person", "d"))).isFalse();
+            assertThat(tryImport(person.equals("a") ? "original" : "second", 1, Map.of("person", person)))
+                    .isTrue();
+        });
+    }
+
     @Test
     void correctedFileWithoutItsColumnFileCanBeRemoved() {
         scenario.scripted.runUnchecked(() -> {

@@ -3,6 +3,7 @@ package org.gngtree.cli.ingest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -62,9 +63,19 @@ final class FileSelection {
         this.settings = settings;
         this.options = options;
         this.fingerprints = fingerprints;
+        Map<String, FileIdentity> latestByDigest = new HashMap<>();
+        identities.stream()
+                .filter(file -> file.vectorDigest() != null)
+                .sorted(Comparator.comparingLong(FileIdentity::id))
+                .forEach(file -> latestByDigest.put(file.vectorDigest(), file));
+        // Only the commit can tell a copy of a superseded revision from the corrected version of the latest.
         knownFiles = new KnownFiles(
                 identities.stream()
-                        .filter(file -> settings.skipsImported() || !file.removed())
+                        .filter(file -> file.removed()
+                                ? settings.skipsImported()
+                                : !latestByDigest
+                                        .getOrDefault(file.vectorDigest(), file)
+                                        .supersedesRevision(file))
                         .toList(),
                 fingerprints);
         if (settings.allowsDuplicates()) {

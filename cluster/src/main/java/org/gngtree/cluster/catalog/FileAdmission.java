@@ -149,8 +149,14 @@ final class FileAdmission {
         List<FileIdentity> revisions = listKeys(file).stream()
                 .flatMap(key -> filesByKey.getOrDefault(key, List.of()).stream())
                 .toList();
+        Comparator<FileIdentity> idOrder = Comparator.comparingLong(FileIdentity::id);
+        Optional<FileIdentity> corrected =
+                revisions.stream().max(idOrder).filter(latest -> isCorrectedCopy(file, latest));
         List<FileIdentity> equalFiles = revisions.stream()
                 .filter(known -> !replacedFileIds.contains(known.id()))
+                .filter(known -> corrected
+                        .filter(latest -> latest.supersedesRevision(known))
+                        .isEmpty())
                 .toList();
         List<FileIdentity> heldFiles = equalFiles.stream()
                 .filter(known -> !known.removed() && !isCorrectedCopy(file, known))
@@ -180,7 +186,6 @@ final class FileAdmission {
             return false;
         }
         // Other columns do not show that a file lacks the edited rows, unless a later revision has been examined since.
-        Comparator<FileIdentity> idOrder = Comparator.comparingLong(FileIdentity::id);
         revisions.stream().max(idOrder).ifPresent(latest -> checkReturn(file, latest));
         equalFiles.stream()
                 .filter(known -> hasSameBytes(file, known) || isCopy(file, known))
