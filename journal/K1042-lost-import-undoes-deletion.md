@@ -33,7 +33,7 @@ The corrected source of a lost import, and the files of `orphan export --include
 
 **Open.**
 - An edit after the purge. No fix is possible short of refusing every file: the catalog, the rows and the checksums of the import are gone, so its source is indistinguishable from a new file.
-- An edit after the restore knows only chunk checksums, because an orphaned chunk records neither its file nor the file's other chunks. It misses a copy with other chunk boundaries, files that the lost history has merged or compacted,
+- An edit after the restore knows only chunk checksums and [pairs of rows](K1161-lost-source-with-other-chunks.md), because an orphaned chunk records neither its file nor the file's other chunks. It misses files that the lost history has merged or compacted,
   and chunks whose holders are all down. Its record is in the catalog alone, so a second restore loses it. `--replace-by` does not search orphaned files.
 - A file that [has no vector digest](K603-reencoded-copy.md) is recognized by its bytes alone, and so is one whose vectors the restored dataset has too.
 - Feature level 1 records nothing, since release 0.5.0 cannot read the records.

@@ -7,6 +7,7 @@ import static org.gngtree.simulation.DeletionScenario.DATASET;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetStatus;
@@ -17,6 +18,7 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.simulation.cluster.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -38,6 +40,33 @@ class LostImportTest {
             scenario.purgeOrphans();
 
             checkSources();
+        });
+    }
+
+    /** The lost import has chunks of 10 rows. */
+    @ParameterizedTest(name = "row {0} is deleted, and the source has chunks of {1} rows")
+    @CsvSource({"0, 20", "3, 4", "9, 1", "10, 4", "19, 5"})
+    void editAfterTheRestoreRefusesTheSourceWithOtherChunkBoundaries(int deletedRow, int chunkRowCount) {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 1, _ -> "p0");
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            AtomicInteger nextRow = new AtomicInteger();
+            scenario.setChunkRowCount(FILE_ROW_COUNT / 2)
+                    .importFile("edited.csv", 2, _ -> nextRow.getAndIncrement() == deletedRow ? "p1" : "p0");
+            scenario.importFile("unedited.csv", 2, _ -> "p0");
+            scenario.forceRecovery(restoreLog, List.of());
+            editPerson(false);
+            scenario.purgeOrphans();
+
+            scenario.setChunkRowCount(chunkRowCount);
+            int chunkCount = FILE_ROW_COUNT / chunkRowCount;
+            long editedId = scenario.uploadFile("edited.csv", FILE_ROW_COUNT, chunkCount, null);
+            assertThatThrownBy(() -> client.callWithRetries("commit", api -> api.commitImport(editedId, chunkCount)))
+                    .hasMessageContainingAll("edited.csv", "a restore has lost its import");
+            long uneditedId = scenario.uploadFile("unedited.csv", 2 * FILE_ROW_COUNT, chunkCount, null);
+            assertThat(client.callWithRetries("commit", api -> api.commitImport(uneditedId, chunkCount))
+                            .rowCount())
+                    .isEqualTo(2 * FILE_ROW_COUNT);
         });
     }
 

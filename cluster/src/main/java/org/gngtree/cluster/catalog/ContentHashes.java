@@ -30,7 +30,8 @@ public final class ContentHashes {
     public static boolean matchesFile(Set<Long> hashes, FileIdentity file) {
         return listHashes(file).stream().anyMatch(hashes::contains)
                 || file.chunks().stream()
-                        .anyMatch(chunk -> hashes.contains(Long.parseUnsignedLong(chunk.rowChecksum(), 16)));
+                        .map(chunk -> Long.parseUnsignedLong(chunk.rowChecksum(), 16))
+                        .anyMatch(checksum -> checksum != RowPairHashes.MARKER && hashes.contains(checksum));
     }
 
     /** Returns the refusal of the file {@code name}, which has edited rows of a lost import. */

@@ -20,12 +20,12 @@ record LostImportGuard(CatalogClient catalogClient, OrphanService orphans) {
             return;
         }
         Dataset dataset = catalog.requireDataset(datasetName);
-        SortedSet<Long> checksums =
-                orphans.listMatchingChecksums(catalog, FilterParser.parseFilter(filter, dataset.getSchema()));
-        checksums.removeAll(Objects.requireNonNullElse(dataset.input().edits().lostContentHashes(), Set.of()));
-        if (!checksums.isEmpty()) {
+        SortedSet<Long> hashes =
+                orphans.listMatchingHashes(catalog, FilterParser.parseFilter(filter, dataset.getSchema()));
+        hashes.removeAll(Objects.requireNonNullElse(dataset.input().edits().lostContentHashes(), Set.of()));
+        if (!hashes.isEmpty()) {
             catalogClient.submitCommand(new EditCommands.ResolveLostEdits(
-                    datasetName, catalog.computeDatasetKey(datasetName), 0, null, checksums));
+                    datasetName, catalog.computeDatasetKey(datasetName), 0, null, hashes));
         }
     }
 }

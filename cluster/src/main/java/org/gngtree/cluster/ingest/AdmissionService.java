@@ -4,7 +4,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import org.gngtree.cluster.catalog.ContentHashes;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.InputFile;
+import org.gngtree.cluster.catalog.RowPairHashes;
 import org.gngtree.cluster.edit.EditCache;
 import org.gngtree.cluster.orphan.LostDatasets;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionService {
     private final EditCache edits;
     private final LostDatasets lostDatasets;
+    private final RowPairScanner scanner;
 
-    AdmissionService(EditCache edits, LostDatasets lostDatasets) {
+    AdmissionService(EditCache edits, LostDatasets lostDatasets, RowPairScanner scanner) {
+        this.scanner = scanner;
         this.lostDatasets = lostDatasets;
         this.edits = edits;
     }
@@ -81,6 +86,25 @@ public final class AdmissionService {
                 && source.chunks().size() == chunkCount) {
             source.computeDatasetSchema(catalog);
             source.checkAdmission(edits.createFileStates(target.input()));
+            checkLostRows(catalog, source, target);
+        }
+    }
+
+    /** Throws if a file of {@code source} that {@code target} does not know has an edited row of a lost import, whatever its chunk boundaries. */
+    private void checkLostRows(Catalog catalog, Import source, Dataset target) {
+        SortedSet<Long> hashes = target.input().edits().lostContentHashes();
+        if (hashes == null || !hashes.contains(RowPairHashes.MARKER)) {
+            return;
+        }
+        Set<Long> knownHashes = target.input().listIdentities().stream()
+                .flatMap(file -> ContentHashes.listHashes(file).stream())
+                .collect(Collectors.toSet());
+        List<InputFile> files = source.listCheckedFiles().stream()
+                .filter(file -> !ContentHashes.matchesFile(knownHashes, file.toIdentity()))
+                .toList();
+        Optional<InputFile> match = scanner.findMatchingFile(catalog, target.dimension(), files, hashes);
+        if (match.isPresent()) {
+            throw ContentHashes.createRefusal(match.get().name());
         }
     }
 

@@ -35,7 +35,8 @@ public record IngestServices(
             BlobTransfer transfer,
             OrphanService orphans) {
         ImportChecker checker = new ImportChecker(node, store);
-        AdmissionService admission = new AdmissionService(edits, new LostDatasets(node, orphans));
+        AdmissionService admission =
+                new AdmissionService(edits, new LostDatasets(node, orphans), new RowPairScanner(node, store));
         ImportService imports = new ImportService(
                 node, checker, admission, new FileComparer(node, new RowHasher(node, store), transfer), replacements);
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);

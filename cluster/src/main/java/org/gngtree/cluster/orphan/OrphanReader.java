@@ -57,14 +57,14 @@ final class OrphanReader {
         } while (firstRow < page.rowCount());
     }
 
-    /** Returns whether a row of the column file {@code name} passes {@code filter}. */
-    static boolean hasMatchingRow(ByteSource source, String name, RowFilter filter) throws IOException {
+    /** Returns the first row of the column file {@code name} that passes {@code filter}, or -1. */
+    static int findMatchingRow(ByteSource source, String name, RowFilter filter) throws IOException {
         ColumnFile file = new ColumnFile(source, name);
         try {
-            return !filter.selectRows(file).isEmpty();
+            return filter.selectRows(file).nextSetBit(0);
         } catch (IllegalArgumentException _) {
             // A column has another type than in the filter, so the file is from another dataset.
-            return false;
+            return -1;
         }
     }
 

@@ -26,6 +26,7 @@ import org.gngtree.api.OrphanedRows;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.RowPairHashes;
 import org.gngtree.cluster.column.ChunkColumnService;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.DeletedDatasetEdits;
@@ -42,6 +43,7 @@ import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.OrphanedFiles;
 import org.gngtree.core.attributes.RowFilter;
+import org.gngtree.core.shard.ChunkFile;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, reads and purges the {@link OrphanedFiles} of all nodes. Each request names the history for which it is meant. */
@@ -60,6 +62,13 @@ public final class OrphanService implements OrphanApi {
             RpcMethod.LONG_TIMEOUT,
             FilterRequest.class,
             FilterReply.class);
+    /** Needs feature level 2. */
+    private static final RpcMethod<HashRequest, HashReply> HASH = RpcMethod.define(
+            "orphan.hash-rows",
+            RpcMethod.Purpose.LARGE_QUERY,
+            RpcMethod.LONG_TIMEOUT,
+            HashRequest.class,
+            HashReply.class);
 
     private static final int NODE_CONCURRENCY = 32;
 
@@ -78,6 +87,7 @@ public final class OrphanService implements OrphanApi {
         node.rpc().registerHandler(READ, this::readLocalRows);
         node.rpc().registerHandler(PURGE, this::purgeLocalFiles);
         node.rpc().registerHandler(FILTER, this::filterLocalFiles);
+        node.rpc().registerHandler(HASH, this::hashLocalRows);
         new ReplyAdmission(node.memory(), node.rpc()).holdRequests(FILTER, ChunkColumnService.FILTER_COPY_COUNT);
         OrphanedEdits.registerHandler(node, store);
     }
@@ -140,22 +150,28 @@ public final class OrphanService implements OrphanApi {
         });
     }
 
-    /** Returns the row checksums of the imported chunks with a row that passes {@code filter}, among the files of the workers that reply. */
-    public SortedSet<Long> listMatchingChecksums(Catalog catalog, RowFilter filter) {
+    /**
+     * Returns the row checksum and one of the {@link RowPairHashes} of each imported chunk with a row that passes {@code filter}, among the files of
+     * the workers that reply.
+     */
+    public SortedSet<Long> listMatchingHashes(Catalog catalog, RowFilter filter) {
         FilterRequest request = new FilterRequest(catalog.findHistoryId(), filter.toBytes());
         List<String> workers = catalog.listWorkers();
         int concurrency =
                 RequestMemory.callWithCurrent(node.memory(), memory -> memory.computeCallLimit(request.filter.length));
-        Set<String> positions =
-                callNodes(workers, Math.min(NODE_CONCURRENCY, concurrency), FILTER, request).values().stream()
-                        .flatMap(reply -> reply.columnFileNames.stream())
-                        .map(OrphanService::formatPosition)
-                        .collect(Collectors.toSet());
+        SortedMap<String, Integer> rowsByPosition = new TreeMap<>();
+        callNodes(workers, Math.min(NODE_CONCURRENCY, concurrency), FILTER, request)
+                .values()
+                .forEach(reply -> rowsByPosition.putAll(reply.rowsByPosition));
         // The two files of a chunk have different holders.
-        return collectFiles(catalog, positions.isEmpty() ? List.of() : workers).values().stream()
-                .flatMap(files -> files.sizes.keySet().stream())
-                .filter(name -> BlobKind.CHUNK.matchesName(name) && positions.contains(formatPosition(name)))
-                .map(BlobNames::getContentHash)
+        return callNodes(
+                        rowsByPosition.isEmpty() ? List.of() : workers,
+                        NODE_CONCURRENCY,
+                        HASH,
+                        new HashRequest(catalog.findHistoryId(), rowsByPosition))
+                .values()
+                .stream()
+                .flatMap(reply -> reply.hashes.stream())
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
@@ -215,20 +231,44 @@ public final class OrphanService implements OrphanApi {
                 .filter(name -> BlobKind.LABELS.matchesName(name)
                         && BlobNames.findDatasetKey(name).isEmpty())
                 .toList();
-        Set<String> matchingNames = new ConcurrentSkipListSet<>();
+        SortedMap<String, Integer> rowsByPosition = new ConcurrentSkipListMap<>();
         node.tasks()
                 .mapParallel(
                         names,
                         node.scheduler().getCoreCount(),
                         name -> Tasks.tryAction("Filtering " + name, () -> {
-                            if (store.readBlob(
+                            int row = store.readBlob(
                                     name,
                                     Scheduler.WorkClass.DISK,
-                                    source -> OrphanReader.hasMatchingRow(source, name, filter))) {
-                                matchingNames.add(name);
+                                    source -> OrphanReader.findMatchingRow(source, name, filter));
+                            if (row >= 0) {
+                                rowsByPosition.put(formatPosition(name), row);
                             }
                         }));
-        return new FilterReply(List.copyOf(matchingNames));
+        return new FilterReply(rowsByPosition);
+    }
+
+    private HashReply hashLocalRows(HashRequest request) {
+        checkHistory(node.getCatalog(), request.historyId);
+        List<String> names = orphans.listSizes().keySet().stream()
+                .filter(name ->
+                        BlobKind.CHUNK.matchesName(name) && request.rowsByPosition.containsKey(formatPosition(name)))
+                .toList();
+        Set<Long> hashes = new ConcurrentSkipListSet<>();
+        node.tasks()
+                .mapParallel(
+                        names,
+                        node.scheduler().getCoreCount(),
+                        name -> Tasks.tryAction("Hashing " + name, () -> {
+                            hashes.add(BlobNames.getContentHash(name));
+                            int row = request.rowsByPosition.getOrDefault(formatPosition(name), 0);
+                            hashes.add(store.readBlob(
+                                    name,
+                                    Scheduler.WorkClass.DISK,
+                                    source -> RowPairHashes.hashNearestPair(ChunkFile.open(source, name), row)));
+                            hashes.add(RowPairHashes.MARKER);
+                        }));
+        return new HashReply(List.copyOf(hashes));
     }
 
     private OrphanedRows readLocalRows(ReadRequest request) {
@@ -288,7 +328,12 @@ public final class OrphanService implements OrphanApi {
 
     private record FilterRequest(String historyId, byte[] filter) {}
 
-    private record FilterReply(List<String> columnFileNames) {}
+    /** Has the first matching row of each chunk, by {@link #formatPosition}. */
+    private record FilterReply(SortedMap<String, Integer> rowsByPosition) {}
+
+    private record HashRequest(String historyId, SortedMap<String, Integer> rowsByPosition) {}
+
+    private record HashReply(List<Long> hashes) {}
 
     private record ReadRequest(String fileName, int firstRow) {}
 
