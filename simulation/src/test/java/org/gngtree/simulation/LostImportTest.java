@@ -70,6 +70,28 @@ class LostImportTest {
         });
     }
 
+    @ParameterizedTest(name = "correction: {0}, the edit matches committed rows: {1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void sourceOfAnAbortedImportIsRefusedAfterARestore(boolean isCorrection, boolean matchesCommittedRows) {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 1, row -> matchesCommittedRows ? "p" + row % 2 : "p0");
+            Runnable restoreOlderLog = scenario.cluster.backUpLog();
+            scenario.importFile("edited.csv", 1, _ -> "p1");
+            scenario.forceRecovery(restoreOlderLog, List.of());
+            client.callWithRetries("row", api -> api.getRow(DATASET, 0));
+            // The model now has the rows of the file, and the cluster has no trace of it.
+            scenario.purgeOrphans();
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            scenario.uploadFile("edited.csv", FILE_ROW_COUNT, 1, null);
+            editPerson(isCorrection);
+            scenario.forceRecovery(restoreLog, List.of());
+            scenario.recoverDeletions(true);
+
+            assertThatThrownBy(() -> scenario.uploadFile("edited.csv", FILE_ROW_COUNT, 1, null))
+                    .hasMessageContainingAll("edited.csv", "a restore has lost its import");
+        });
+    }
+
     @Test
     @ExpectedToFail(
             value = "K1042: nothing is left of a lost import once its orphaned files are purged",

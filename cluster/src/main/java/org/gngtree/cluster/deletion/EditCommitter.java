@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.Deletion;
@@ -16,6 +18,7 @@ import org.gngtree.api.Filter;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.ContentHashes;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Edit;
 import org.gngtree.cluster.catalog.EditCommands;
@@ -233,6 +236,28 @@ public final class EditCommitter {
     }
 
     /**
+     * Returns the content hashes of the files whose import an edit has aborted, and that no edit file has yet. A restore loses the catalog's
+     * record. See journal/K1162-restore-forgets-aborted-import.md.
+     */
+    private Set<Long> listUnrecordedAborts(Dataset dataset) {
+        // The catalog of the plan precedes the aborts of this attempt.
+        Set<Long> hashes = node.getCatalog().imports().values().stream()
+                .filter(source -> source.dataset().equals(dataset.name()))
+                .flatMap(source -> source.listEditedContents().stream())
+                .map(ContentHashes::hashContents)
+                .collect(Collectors.toCollection(TreeSet::new));
+        for (Edit edit : dataset.input().edits().edits().reversed()) {
+            if (hashes.isEmpty()) {
+                break;
+            }
+            EditCache.tryRead(() -> edits.fetchSections(edit.fileName()))
+                    .ifPresent(sections ->
+                            hashes.removeAll(EditScope.uniteScopes(sections).contentHashes()));
+        }
+        return hashes;
+    }
+
+    /**
      * Stores the edit file of {@code plan}, adds it to {@code withoutRows}, and submits what {@code wrapper} makes of that command.
      *
      * @param isFiltered whether the plan selects by value. Without matches, it can then still leave a file: a deletion of no row
@@ -244,7 +269,11 @@ public final class EditCommitter {
             boolean isFiltered,
             Function<EditCommands.CommitEdit, Command> wrapper) {
         Dataset dataset = catalog.datasets().get(withoutRows.dataset());
-        if (dataset == null || (plan.matches.isEmpty() && !(isFiltered && hasUnexaminedRows(catalog, dataset)))) {
+        Set<Long> abortedHashes = dataset != null && isFiltered ? listUnrecordedAborts(dataset) : Set.of();
+        if (dataset == null
+                || (plan.matches.isEmpty()
+                        && abortedHashes.isEmpty()
+                        && !(isFiltered && hasUnexaminedRows(catalog, dataset)))) {
             return catalogClient.submitCommand(wrapper.apply(withoutRows));
         }
         IdSet ids = plan.uniteIds();
@@ -260,7 +289,8 @@ public final class EditCommitter {
                     0,
                     sections.getFirst()
                             .withScope(EditScope.fromEdit(catalog, dataset.input(), ids)
-                                    .addHashes(plan.lostContentHashes)));
+                                    .addHashes(plan.lostContentHashes)
+                                    .addHashes(abortedHashes)));
             return catalogClient.submitCommand(wrapper.apply(withoutRows.withRows(
                     rewriter.storeFile(ownerId, withoutRows.datasetKey(), sections),
                     plan.matches.stream().map(RowMatcher.LiveMatch::rows).toList(),
