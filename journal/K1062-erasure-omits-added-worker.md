@@ -43,6 +43,7 @@ The first two rows were judged by reading. The tests and a run on real processes
   never had the worker, and such a cluster must confirm the erasure.
 - A worker that started with the current `cluster.json` stores nothing. If all of them get an older file later, the name is gone too. The fifth option would cover that.
 - At level 1 only the leader's file counts, since a node of 0.5.0 cannot be asked. Another node with an outdated file omits the worker's name from its status.
+- For a worker that returned after a removal, see [K1165](K1165-readded-worker.md).
 
 **Tests.** In `ChangedWorkersRestoreTest`: `erasureWaitsForAWorkerThatTheConfigurationOfTheLeaderLacks` and `removalEndsTheWaitForAWorkerThatNoConfigurationHas` fail without the fix.
 `erasureIgnoresAWorkerThatWasAddedAndRemovedAfterTheBackup` guards against a needless wait. The variant `AtFeatureLevel1` is expected to fail.

@@ -18,7 +18,6 @@ import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.FeatureLevels;
-import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.core.kernel.Hashes;
 import org.jspecify.annotations.Nullable;
@@ -189,12 +188,15 @@ public record Catalog(
                 .toList();
     }
 
-    /** Returns those of {@code workers} that a restored or recovered catalog has neither as members nor as removed. */
-    public List<NodeDescriptor> listUnknownWorkers(List<NodeDescriptor> workers) {
+    /** Returns those of {@code workers} that a restored or recovered catalog has neither as members nor as removed since. */
+    public List<KnownWorker> listUnknownWorkers(List<KnownWorker> workers) {
         return workers.stream()
                 .filter(worker -> findEpoch().clusterId() != null
-                        && !members.containsKey(worker.name())
-                        && !memberChanges.isRevoked(worker))
+                        && !members.containsKey(worker.descriptor().name())
+                        && !memberChanges.isRemovedAfter(
+                                worker.descriptor().name(),
+                                worker.descriptor().resolveGeneration(),
+                                worker.precedingRemoval()))
                 .toList();
     }
 

@@ -243,6 +243,12 @@ public final class MemberCommands {
                                     member.descriptor().role(),
                                     member.descriptor().resolveGeneration(),
                                     false));
+                    Catalog base = editor.getBase();
+                    if (base.resolveFeatureLevel() >= FeatureLevels.LEVEL_2) {
+                        RemovalPosition position =
+                                new RemovalPosition(base.findEpoch().number(), base.revision() + 1);
+                        editor.updateMemberChanges(changes -> changes.withRemovalPosition(node, position));
+                    }
                 }
                 editor.removeMember(node);
                 return 0;

@@ -296,12 +296,20 @@ public final class Leadership {
                 preserveReplicaCount(
                         initialization -> appendEntry(initialization).requireValue());
                 // Only the removal of a member is recorded, which ends the wait for its orphaned files.
-                unknownWorker.ifPresent(worker -> appendEntry(
-                                new MemberCommands.RegisterNodes(List.of(new Registration(worker, 1, null)), false))
-                        .requireValue());
+                unknownWorker.ifPresent(worker -> registerForRemoval(worker, command.key()));
             }
             return appendEntry(removal.request().wrapCommand(command));
         });
+    }
+
+    /** Also repeats the readmission of {@code worker} if the restore has lost it. */
+    private void registerForRemoval(NodeDescriptor worker, String removalKey) {
+        if (getCatalog().memberChanges().isRevoked(worker)) {
+            appendEntry(new MemberCommands.AddNode("removal/" + removalKey, worker.name()))
+                    .requireValue();
+        }
+        appendEntry(new MemberCommands.RegisterNodes(List.of(new Registration(worker, 1, null)), false))
+                .requireValue();
     }
 
     private void prepareRemoval(Catalog catalog, String name) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.KnownWorker;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.rpc.Broadcast;
@@ -30,23 +31,23 @@ public final class UnknownWorkers {
             LeaderRequest.defineMethod("leader.unknown-workers", TIMEOUT, Boolean.class, String[].class);
 
     /** Takes a history id. */
-    private static final RpcMethod<String, NodeDescriptor[]> LIST_LOCAL = RpcMethod.define(
-            "members.unknown-workers", RpcMethod.Purpose.CONTROL, TIMEOUT, String.class, NodeDescriptor[].class);
+    private static final RpcMethod<String, KnownWorker[]> LIST_LOCAL = RpcMethod.define(
+            "members.unknown-workers", RpcMethod.Purpose.CONTROL, TIMEOUT, String.class, KnownWorker[].class);
 
     private UnknownWorkers() {}
 
     /** {@code recordReader} returns the workers that this node has recorded and that its argument lacks. */
-    public static void registerHandler(NodeContext node, Function<Catalog, List<NodeDescriptor>> recordReader) {
+    public static void registerHandler(NodeContext node, Function<Catalog, List<KnownWorker>> recordReader) {
         node.rpc().registerHandler(LIST_LOCAL, historyId -> {
             Catalog catalog = node.getCatalog();
             if (!catalog.findHistoryId().equals(historyId)) {
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE, node.getName() + " lacks the catalog of history '" + historyId + "'");
             }
-            return catalog.listUnknownWorkers(Stream.concat(
-                                    node.settings().configuredWorkers().stream(), recordReader.apply(catalog).stream())
-                            .toList())
-                    .toArray(NodeDescriptor[]::new);
+            return catalog.listUnknownWorkers(
+                            Stream.concat(streamConfiguredWorkers(node), recordReader.apply(catalog).stream())
+                                    .toList())
+                    .toArray(KnownWorker[]::new);
         });
     }
 
@@ -65,17 +66,21 @@ public final class UnknownWorkers {
 
     /** Returns false only if every member confirms that it knows of no such worker. */
     public static boolean mayHaveUnknownWorker(NodeContext node, Catalog catalog) {
-        SortedMap<String, NodeDescriptor[]> replies =
+        SortedMap<String, KnownWorker[]> replies =
                 surveyMembers(node, catalog, catalog.members().keySet());
         return (needsSurvey(catalog) && replies.size() < catalog.members().size())
                 || !mergeReplies(node, catalog, replies).isEmpty();
+    }
+
+    private static Stream<KnownWorker> streamConfiguredWorkers(NodeContext node) {
+        return node.settings().configuredWorkers().stream().map(worker -> new KnownWorker(worker, null));
     }
 
     private static boolean needsSurvey(Catalog catalog) {
         return catalog.findEpoch().clusterId() != null && catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
     }
 
-    private static SortedMap<String, NodeDescriptor[]> surveyMembers(
+    private static SortedMap<String, KnownWorker[]> surveyMembers(
             NodeContext node, Catalog catalog, Collection<String> members) {
         if (!needsSurvey(catalog)) {
             return new TreeMap<>();
@@ -92,12 +97,12 @@ public final class UnknownWorkers {
 
     /** Keeps the highest generation of each name, whose removal revokes the lower ones too. */
     private static SortedMap<String, NodeDescriptor> mergeReplies(
-            NodeContext node, Catalog catalog, SortedMap<String, NodeDescriptor[]> replies) {
-        List<NodeDescriptor> workers = Stream.concat(
-                        node.settings().configuredWorkers().stream(),
-                        replies.values().stream().flatMap(Arrays::stream))
+            NodeContext node, Catalog catalog, SortedMap<String, KnownWorker[]> replies) {
+        List<KnownWorker> workers = Stream.concat(
+                        streamConfiguredWorkers(node), replies.values().stream().flatMap(Arrays::stream))
                 .toList();
         return catalog.listUnknownWorkers(workers).stream()
+                .map(KnownWorker::descriptor)
                 .collect(Collectors.toMap(
                         NodeDescriptor::name,
                         Function.identity(),
