@@ -24,6 +24,7 @@ The first four rows were judged by reading.
 
 **Cost.** At level 2: one catalog field, a changed reply of `members.unknown-workers`, and one small file on each worker for each returned worker. Returned workers now count among the missing ones
 of [K723](K723-late-workers.md). So the tester's unchanged script stops early, with a 503 for the deletion: its three stopped workers can hold all replicas of a lost edit.
+With the third, newly added worker removed before the deletion, the erasure stayed pending for 170 s and named both workers; it was confirmed 3 s after their `node remove`.
 
 **Open at level 1.** A node of 0.5.0 cannot be asked for records, and a removal must give the same catalog as there, so it has no position. What remains is the leader's `cluster.json` and the restored
 catalog, and after `node add` both equal those of a cluster whose worker stayed removed. `init --replace` is covered there if the leader has the current file. The first limit of K1062 applies at both levels.
