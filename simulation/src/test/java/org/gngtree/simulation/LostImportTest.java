@@ -210,9 +210,6 @@ class LostImportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K1113: the edit files of a recreated dataset do not belong to its restored namesake",
-            withExceptions = AssertionError.class)
     void deletionInARecreatedDatasetConcernsItsRestoredNamesake() {
         scenario.scripted.runUnchecked(() -> {
             importFiles();
@@ -230,6 +227,66 @@ class LostImportTest {
                     .as("a row of the deleted person")
                     .isEmpty();
         });
+    }
+
+    @ParameterizedTest(name = "apply: {0}")
+    @ValueSource(booleans = {false, true})
+    void decisionAboutARecreatedDatasetConcernsOnlyTheEditedFile(boolean applies) {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles();
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            recreateDataset();
+            scenario.forceRecovery(restoreLog, List.of());
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContainingAll("(edited.csv)", "--accept-missing-rows", "--discard")
+                    .hasMessageNotContaining("kept.csv");
+            client.callWithRetries("decision", api -> api.recoverDeletions(DATASET, applies, applies, "second"));
+
+            assertThat(client.callWithRetries("row", api -> api.getRow(DATASET, 0))
+                            .attributes())
+                    .containsEntry("person", "p0");
+            assertThat(client.tryWithRetries("row", ErrorCode.NOT_FOUND, api -> api.getRow(DATASET, FILE_ROW_COUNT + 1))
+                            .isEmpty())
+                    .isEqualTo(applies);
+        });
+    }
+
+    @Test
+    void sourceOfALostRecreatedDatasetIsRefused() {
+        scenario.scripted.runUnchecked(() -> {
+            client.callWithRetries("datasets", ClusterApi::listDatasets);
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            importFiles();
+            recreateDataset();
+            scenario.forceRecovery(restoreLog, List.of());
+            client.sleep(Duration.ofSeconds(10));
+            importCopy("kept.csv", 0);
+
+            checkSources();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1113: a decision ignores the files that the recreated dataset has lacked",
+            withExceptions = AssertionError.class)
+    void deletionInARecreatedDatasetConcernsTheFilesThatItLacks() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 1, _ -> "p1");
+            Runnable restoreLog = scenario.cluster.backUpLog();
+            scenario.importFile("edited.csv", 1, _ -> "p1");
+            recreateDataset();
+            scenario.forceRecovery(restoreLog, List.of());
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true)).hasMessageContaining("(kept.csv)");
+        });
+    }
+
+    private void recreateDataset() {
+        client.runWithRetries("delete", api -> api.deleteDataset(DATASET, "delete"));
+        importCopy("edited.csv", FILE_ROW_COUNT);
+        editPerson(false);
     }
 
     /** Returns the action that restores the backup, which has only the first file. */

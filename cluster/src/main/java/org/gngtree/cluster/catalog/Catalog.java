@@ -368,6 +368,15 @@ public record Catalog(
         return HexFormat.of().toHexDigits(name.chars().asLongStream().reduce(generation, Hashes::combine));
     }
 
+    /** Inverts {@link #computeDatasetKey}. For the {@code key} of another name, the result is a random 64-bit number. */
+    public static long recoverGeneration(String name, String key) {
+        long generation = HexFormat.fromHexDigitsToLong(key);
+        for (int index = name.length() - 1; index >= 0; index--) {
+            generation = Hashes.recoverKey(generation, name.charAt(index));
+        }
+        return generation;
+    }
+
     /** Returns a number that grows with each change of the rows of dataset {@code name}, and continues after its deletion. */
     public long getDatasetRevision(String name) {
         return DatasetRevisions.findRevision(this, name);

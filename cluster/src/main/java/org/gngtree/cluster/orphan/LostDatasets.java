@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
@@ -17,7 +16,7 @@ import org.gngtree.cluster.membership.NodeContext;
 
 /** Reads the orphaned edit files of datasets that a restore has lost, which no decision covers. See journal/K1113-lost-dataset-undoes-deletion.md. */
 public record LostDatasets(NodeContext node, OrphanService orphans) {
-    /** Returns the {@link EditScope#contentHashes} of the lost datasets that were the first with the name {@code dataset} in their epoch. */
+    /** Returns the {@link EditScope#contentHashes} of the lost datasets with the name {@code dataset}. */
     public Set<Long> loadContentHashes(Catalog catalog, String dataset) {
         Epoch current = catalog.findEpoch();
         if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
@@ -25,10 +24,12 @@ public record LostDatasets(NodeContext node, OrphanService orphans) {
                         && catalog.getGeneration(dataset) <= current.computeIdFloor())) {
             return Set.of();
         }
-        Set<String> keys = LongStream.range(0, current.number())
-                .mapToObj(number -> Catalog.computeDatasetKey(dataset, new Epoch(null, number).computeIdFloor() + 1))
-                .filter(key -> catalog.orphanReports().values().stream()
-                        .anyMatch(report -> report.lastEditOwners().containsKey(key)))
+        Set<String> keys = catalog.orphanReports().values().stream()
+                .flatMap(report -> report.lastEditOwners().keySet().stream())
+                .filter(key -> {
+                    long generation = Catalog.recoverGeneration(dataset, key);
+                    return generation > 0 && generation <= current.computeIdFloor();
+                })
                 .collect(Collectors.toSet());
         SortedMap<String, List<String>> holdersByName = new TreeMap<>();
         orphans.collectFiles(catalog, keys.isEmpty() ? List.of() : catalog.listWorkers())

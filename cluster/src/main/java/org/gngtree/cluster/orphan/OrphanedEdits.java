@@ -16,15 +16,19 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ContentHashes;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.edit.EditFile;
+import org.gngtree.cluster.edit.EditScope;
 import org.gngtree.cluster.edit.EditSection;
+import org.gngtree.cluster.edit.IdSet;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.UnknownWorkers;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -45,6 +49,8 @@ public final class OrphanedEdits {
 
     private final NodeContext node;
     private final OrphanService orphans;
+    private final Catalog catalog;
+    private final Dataset dataset;
     private final SortedMap<String, List<String>> holdersByName = new TreeMap<>();
 
     /** The edit files of which no reachable holder has seen the commit. */
@@ -57,6 +63,8 @@ public final class OrphanedEdits {
     public OrphanedEdits(NodeContext node, OrphanService orphans, Catalog catalog, Dataset dataset) {
         this.node = node;
         this.orphans = orphans;
+        this.catalog = catalog;
+        this.dataset = dataset;
         if (catalog.findHistoryId().isEmpty()) {
             return;
         }
@@ -72,7 +80,8 @@ public final class OrphanedEdits {
                             + ", do not list their orphaned files; start or remove them");
         }
         filesByWorker.forEach((worker, files) -> files.sizes().keySet().stream()
-                .filter(name -> LostEdits.belongsTo(catalog, dataset, name))
+                .filter(name -> LostEdits.belongsTo(catalog, dataset, name)
+                        || LostEdits.isSuccessorEdit(catalog, dataset, name))
                 .forEach(name -> holdersByName
                         .computeIfAbsent(name, _ -> new ArrayList<>())
                         .add(worker)));
@@ -142,8 +151,32 @@ public final class OrphanedEdits {
         names.stream()
                 .filter(name -> !tentativeNames.contains(name) && !abortedNames.contains(name))
                 .sorted(Comparator.comparingLong(BlobNames::getOwnerId))
-                .forEach(name -> sectionsByName.put(name, loadFile(node, name, listHolders(name))));
+                .forEach(name -> {
+                    List<EditSection> sections = loadFile(node, name, listHolders(name));
+                    sectionsByName.put(
+                            name,
+                            LostEdits.belongsTo(catalog, dataset, name)
+                                    ? sections
+                                    : sections.stream()
+                                            .map(this::convertSuccessorSection)
+                                            .toList());
+                });
         return sectionsByName;
+    }
+
+    /** The ids of a successor name other rows, so its edit counts as a deletion of no row that has missed the files with its hashes. */
+    private EditSection convertSuccessorSection(EditSection section) {
+        Set<Long> hashes = section.scope().contentHashes();
+        IdSet missedFileIds = IdSet.fromIds(dataset.input().listIdentities().stream()
+                .filter(file -> ContentHashes.listHashes(file).stream().anyMatch(hashes::contains))
+                .mapToLong(FileIdentity::id)
+                .toArray());
+        return new EditSection(
+                section.originId(),
+                0,
+                IdSet.fromIds(),
+                null,
+                new EditScope(missedFileIds, section.scope().contentHashes(), IdSet.fromIds()));
     }
 
     /** Returns the sections of a result of {@link #loadFiles} in the order of their commits, each from the newest file that has it. */

@@ -19,6 +19,7 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.OrphanReport;
+import org.gngtree.cluster.config.FeatureLevels;
 import org.gngtree.cluster.membership.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -75,8 +76,9 @@ public final class LostEdits {
     public static boolean awaitsDecision(Catalog catalog, String name) {
         return BlobKind.EDIT.matchesName(name)
                 && catalog.datasets().values().stream()
-                        .anyMatch(dataset -> belongsTo(catalog, dataset, name)
-                                && !dataset.input().edits().isDecided(BlobNames.getOwnerId(name)));
+                        .anyMatch(dataset ->
+                                (belongsTo(catalog, dataset, name) || isSuccessorEdit(catalog, dataset, name))
+                                        && !dataset.input().edits().isDecided(BlobNames.getOwnerId(name)));
     }
 
     /** Returns whether {@code name} is an edit file of {@code dataset}, or the output of one of its compactions. */
@@ -84,6 +86,22 @@ public final class LostEdits {
         return BlobNames.findDatasetKey(name)
                 .filter(catalog.computeDatasetKey(dataset.name())::equals)
                 .isPresent();
+    }
+
+    /** Returns whether {@code name} is an edit file of a dataset that has replaced {@code dataset} in a lost history. See journal/K1113-lost-dataset-undoes-deletion.md. */
+    public static boolean isSuccessorEdit(Catalog catalog, Dataset dataset, String name) {
+        return BlobKind.EDIT.matchesName(name)
+                && BlobNames.findDatasetKey(name)
+                        .filter(key -> isSuccessorKey(catalog, dataset.name(), key))
+                        .isPresent();
+    }
+
+    /** Below feature level 2, an edit file has no hashes by which a decision could use it. */
+    private static boolean isSuccessorKey(Catalog catalog, String dataset, String key) {
+        long generation = Catalog.recoverGeneration(dataset, key);
+        return generation > catalog.getGeneration(dataset)
+                && generation <= catalog.findEpoch().computeIdFloor()
+                && catalog.resolveFeatureLevel() >= FeatureLevels.LEVEL_2;
     }
 
     /** Returns whether a file can have been acknowledged with replicas on {@code workers} alone. */
@@ -174,9 +192,13 @@ public final class LostEdits {
 
     private Stream<Long> streamUndecidedOwners(Catalog current, String dataset) {
         Dataset found = current.datasets().get(dataset);
+        String ownKey = current.computeDatasetKey(dataset);
         return found == null
                 ? Stream.of()
-                : ownersByKey.getOrDefault(current.computeDatasetKey(dataset), Set.of()).stream()
+                : ownersByKey.entrySet().stream()
+                        .filter(owners ->
+                                owners.getKey().equals(ownKey) || isSuccessorKey(current, dataset, owners.getKey()))
+                        .flatMap(owners -> owners.getValue().stream())
                         .filter(ownerId -> !found.input().edits().isDecided(ownerId));
     }
 

@@ -16,6 +16,14 @@ public final class Hashes {
         return bits ^ (bits >>> 31);
     }
 
+    /** Returns the key for which {@link #combine} with {@code value} returns {@code hash}. */
+    public static long recoverKey(long hash, long value) {
+        // The factors are the inverses modulo 2^64 of those in combine.
+        long bits = (hash ^ (hash >>> 31) ^ (hash >>> 62)) * 0x319642B2D24D8EC3L;
+        bits = (bits ^ (bits >>> 27) ^ (bits >>> 54)) * 0x96DE1B173F119089L;
+        return (bits ^ (bits >>> 30) ^ (bits >>> 60)) - (value + 1) * GOLDEN_RATIO;
+    }
+
     /** Returns the wrapping sum of a hash of the (id, row) pairs of consecutive rows. */
     public static long sumRows(RowBlock rows, int firstRow, int rowCount) {
         int dimension = rows.getDimension();
