@@ -12,4 +12,4 @@ the [rewrite of its edit file](edit-merging.md). Files that a removal has split 
 **Remainder.** Nothing is named while the erasure waits only for a timer: 70 to 80 s before that rewrite, which also follows the edit's completion, and 5 s before the confirmation. Counting those rows in `compacting_row_count` was rejected, because scripts
 wait for that number to learn that the chunks are rewritten.
 
-**Test.** `ErasureTest.statusNamesARunningBuildThatDelaysTheErasureOfACorrection`, which fails without the fix. No test covers the split files.
+**Test.** `ErasureTest.statusNamesARunningBuildThatDelaysTheErasureOfACorrection`, which fails without the fix. No test covers the split files. `statusNamesAReasonWhileTheEditFileAwaitsItsRewrite` shows the remainder, and is expected to fail.

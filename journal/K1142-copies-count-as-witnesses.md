@@ -22,7 +22,7 @@ report of that worker. A disk that is replaced after the worker has reported thu
 
 **Cost.** A field in the report, at feature level 2. After a restore from copies, the datasets wait until the missing workers are adopted or removed. A file system without stable inodes causes only that wait.
 
-**Limits.** A block-level snapshot keeps its inodes, and is not recognized. A copy of a worker that was added after the backup counts as a witness, because it joins like a new worker. At feature level 1 every report counts.
+**Limits.** A block-level snapshot keeps its inodes, and is not recognized. Nor is a copy that `cp -a` or `rsync` writes over the existing directory, as an independent model tester (operator) showed with `cp`: the lock file stays. No file can reveal that, since `rsync` leaves equal files untouched, so the procedure now deletes the rest of the directory first. A copy of a worker that was added after the backup counts as a witness, because it joins like a new worker. At feature level 1 every report counts.
 
 **Tests.** `RestoredWorkersTest.datasetWaitsForTheLastHolderOfAnEditFile`, `datasetWaitsForAnAddedWorkerBesideTwoCopies` and `datasetDoesNotWaitForFewerWorkersThanReplicas`, and `DataDirectoriesTest.newCopiedAndOmittedDirectoriesCountAsReplaced`.
 `datasetWaitsForTheLastHolderBesideTwoSnapshots` shows the first limit, and is expected to fail.

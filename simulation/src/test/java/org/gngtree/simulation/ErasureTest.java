@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.simulation.DeletionScenario.DATASET;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,30 @@ class ErasureTest {
             client.callWithRetries("cancel", api -> api.cancelBuild(buildId));
             scenario.awaitErasure();
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K1115: the status names nothing while an erasure waits for a timer",
+            withExceptions = AssertionError.class)
+    void statusNamesAReasonWhileTheEditFileAwaitsItsRewrite() {
+        List<ErasureStatus> statuses = new ArrayList<>();
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("base.csv", 1, row -> "p" + row / 50);
+            scenario.updatePerson("p1", "corrected", null);
+            scenario.scripted.convergence.waitUntilResolved(
+                    "compaction", () -> scenario.listChunks().stream().anyMatch(Chunk::hasEdits) ? "pending" : null);
+            do {
+                statuses.add(scenario.getErasureStatus());
+                client.sleep(Duration.ofSeconds(1));
+            } while (statuses.getLast().pendingRowCount() > 0);
+        });
+
+        assertThat(statuses)
+                .noneMatch(status -> status.pendingRowCount() > 0
+                        && status.compactingRowCount() == 0
+                        && status.blockingBuilds().isEmpty()
+                        && status.blockingNodes().isEmpty());
     }
 
     /** The persons include the first and the last id, a whole chunk, and rows that are scattered over all chunks. */
