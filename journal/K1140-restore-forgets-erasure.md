@@ -15,3 +15,6 @@ Counting the folded rows in the repeated correction was rejected: it does not co
 **Cost.** One more revision, whose file needs its replicas also for `--discard`, and a pending count until the orphaned files are purged. `--discard` reads no rows, so it also counts those of a rewritten chunk that it serves again.
 
 **Tests.** `RestoredErasureTest.rewrittenRowsOfALostEditStayPending` and `discardedEditsWhoseRowsReturnAreNotPending`.
+
+**The cost on real processes.** An independent model tester (operator) ran `--discard` with one of three workers down, after a lost deletion that had matched a lost import. It failed for lack of a third replica, and the dataset stayed at 503; before the fix it succeeded.
+The fix stays, since a false confirmation is worse, and `--apply` and every other write have the same need.
