@@ -207,3 +207,22 @@ def test_float32_that_may_have_lost_digits_is_refused(create_column):
     assert encode_column([2.0**24 - 1, None]) == [2**24 - 1, None]
     with pytest.raises(ValueError, match=r"below 2\*\*24"):
         encode_column([7.0, 2.0**24])
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        pa.array(pd.Series(pd.period_range("2020-01-31", periods=1))),
+        pd.arrays.ArrowExtensionArray(pa.array(pd.Series(pd.period_range("2020-01-31", periods=1)))),
+        np.array([10**9], "timedelta64[ns]"),
+        np.array([1], "timedelta64[M]"),
+        pl.Series([1000], dtype=pl.Duration("ns")),
+    ],
+)
+def test_period_or_duration_is_no_integer(column):
+    with pytest.raises(ValueError, match="expected a string, a 64-bit integer"):
+        AttributeColumn("value", "integer", column).encode_values(0, 1)
+
+
+def test_missing_duration_is_null():
+    assert AttributeColumn("value", "integer", np.array(["NaT"], "timedelta64[ns]")).encode_values(0, 1) == [None]

@@ -29,6 +29,8 @@ def list_values(values: Iterable[object]) -> list[object]:
     elements = _list_elements(values)
     dtype: Any = getattr(values, "dtype", getattr(values, "type", None))
     type_name = str(getattr(getattr(dtype, "categories", None), "dtype", dtype))
+    if type_name.startswith("extension<pandas.period") and any(element is not None for element in elements):
+        raise ValueError(f"a column has the type {type_name}, expected a string, a 64-bit integer, a Boolean or a date")
     for pattern, float_type in _NARROW_FLOAT_TYPES.items():
         if re.search(pattern, type_name):
             return [float_type(element) if type(element) is float else element for element in elements]
@@ -39,7 +41,7 @@ def _list_elements(column: Any) -> list[object]:
     """Polars would cut its timestamps to microseconds."""
     if hasattr(column, "to_pylist"):
         return list(column.to_pylist())
-    if getattr(getattr(column, "dtype", None), "time_unit", None) == "ns":
+    if getattr(getattr(column, "dtype", None), "time_unit", None) == "ns" and hasattr(column.dtype, "time_zone"):
         return [
             time if time is None else _add_nanosecond(time, nanoseconds % 1000)
             for time, nanoseconds in zip(column.dt.truncate("1us"), column.dt.nanosecond(), strict=True)
@@ -50,7 +52,10 @@ def _list_elements(column: Any) -> list[object]:
 def normalize_value(value: object, describe_location: Callable[[], str]) -> Scalar:
     """Applies the rules that hold for every column type. Only a timestamp that is not at midnight stays a datetime."""
     significand_bit_count = np.finfo(value.dtype).nmant + 1 if isinstance(value, np.float16 | np.float32) else 53
-    if isinstance(value, np.generic):
+    if isinstance(value, np.timedelta64):
+        # `item` would return a count of the unit.
+        value = None if np.isnat(value) else value
+    elif isinstance(value, np.generic):
         value = _convert_datetime64(value) if isinstance(value, np.datetime64) else value.item()
     if isinstance(value, str):
         # The text of a subclass, such as an enum, can differ from its value.
