@@ -18,4 +18,6 @@ because it then holds amounts, such as `12.00` beside `12.50`. Other rows thus d
 
 **Cost.** A string column whose first amounts are all whole, such as `12.00` and `30.00`, needs `--parse-values=false`. Nothing tells it from identifiers.
 
-**Tests.** `AttributeValuesTest`: `integerWithFixedDecimalsHasTwoReadings`, `fixedDecimalsAmongFractionsNeedNoOption` and `thousandsSeparatorIsNoDecimalMark` failed before.
+Since [K1171](K1171-parse-values-respelled-amounts.md), only `--parse-values=false` accepts the refused text.
+
+**Tests.** `AttributeValuesTest`: `integerWithFixedDecimalsIsRefusedOrKeptAsText`, `fixedDecimalsAmongFractionsNeedNoOption` and `thousandsSeparatorIsNoDecimalMark` failed before.

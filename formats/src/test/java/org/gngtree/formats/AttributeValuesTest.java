@@ -61,9 +61,34 @@ class AttributeValuesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1001.000000,1001", "1001.00,1001", "-7.000,-7", "0.00,0"})
-    void integerWithFixedDecimalsHasTwoReadings(String text, String parsedValue) throws IOException {
-        unquotedTextWithTwoReadingsNeedsTheOption(text, parsedValue);
+    @ValueSource(strings = {"1001.000000", "1001.00", "-7.000", "0.00"})
+    void integerWithFixedDecimalsIsRefusedOrKeptAsText(String text) throws IOException {
+        InputFile input = writeText("a.csv", "x,key\n0.5,A17\n1.5,\"" + text + "\"\n2.5," + text + "\n");
+        ReadOptions attribute = selectAttributes("key");
+        ReadOptions label = selectAttributes().toBuilder().setLabelColumn("key").build();
+
+        for (ReadOptions options : List.of(attribute, setParsesValues(attribute, true))) {
+            assertThatThrownBy(() -> readAttributes(input, options))
+                    .hasMessageContainingAll("(line 4)", "'key'", text, "--parse-values=false");
+        }
+        for (ReadOptions options : List.of(label, setParsesValues(label, true))) {
+            assertThatThrownBy(() -> readLabels(input, options))
+                    .hasMessageContainingAll("(line 4)", "--parse-values=false");
+        }
+        assertThat(readAttributes(input, setParsesValues(attribute, false)).getFirst())
+                .containsExactly("A17", text, text);
+        assertThat(readLabels(input, setParsesValues(label, false))).containsExactly("A17", text, text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"count:integer", "count:string"})
+    void groupedThousandsDoNotBecomeUnits(String column) throws IOException {
+        InputFile input = writeText("a.csv", "count;x;y\n25.000;5;1\n500;2;7\nNA;9;3\n");
+        ReadOptions options = setParsesValues(selectAttributes(column), true).toBuilder()
+                .setVectorColumns(List.of("x", "y"))
+                .build();
+
+        assertThatThrownBy(() -> readAttributes(input, options)).hasMessageContainingAll("'count'", "25.000");
     }
 
     @Test
@@ -81,7 +106,7 @@ class AttributeValuesTest {
         ReadOptions price = selectAttributes("price:string");
 
         assertThat(readAttributes(input, price)).containsExactly(List.of("12.00", "12.50"));
-        assertThat(readAttributes(input, setParsesValues(price, true))).containsExactly(List.of("12", "12.50"));
+        assertThat(readAttributes(input, setParsesValues(price, true))).containsExactly(List.of("12.00", "12.50"));
         assertThatThrownBy(() -> readAttributes(input, selectAttributes("price:string", "person:string")))
                 .hasMessageContainingAll("'person'", "--parse-values");
     }
@@ -90,8 +115,11 @@ class AttributeValuesTest {
     void thousandsSeparatorIsNoDecimalMark() throws IOException {
         InputFile input = writeText("a.csv", "x;count;key\n0,5;1.000;1,000\n");
 
-        assertThat(readAttributes(input, setParsesValues(selectAttributes("count:string", "key:string"), true)))
-                .containsExactly(List.of("1.000"), List.of("1"));
+        assertThat(readAttributes(input, setParsesValues(selectAttributes("count:string"), true))
+                        .getFirst())
+                .containsExactly("1.000");
+        assertThatThrownBy(() -> readAttributes(input, selectAttributes("key:string")))
+                .hasMessageContainingAll("1,000", "--parse-values=false");
     }
 
     @Test

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Text without a type that is either a string, or a writer's spelling of a null, a Boolean or an integer. A label or a string
  * attribute refuses it unless {@link ReadOptions#parsesValues} decides. The lists are closed: see journal/one-value-conversion.md.
  *
- * @param mayLackDigits whether the text is a rounded number, so that only the text can be stored
+ * @param textOnlyReason why only the text can be stored, or null if {@code parsedValue} can be too
  */
-public record AmbiguousText(String text, @Nullable String parsedValue, boolean mayLackDigits) {
+public record AmbiguousText(
+        String text, @Nullable String parsedValue, @Nullable String textOnlyReason) {
     private static final Set<String> NULLS = Set.of("NA", "NaN", "nan", "NULL", "null", "#N/A", "\\N");
 
     /** What NumPy's {@code astype(str)} makes of a missing value. */
@@ -37,6 +38,7 @@ public record AmbiguousText(String text, @Nullable String parsedValue, boolean m
 
     /**
      * Like {@link #parseCell}, for delimited text, whose writer can give all floats a fixed number of decimals, as in {@code 1001.00}.
+     * Such text is kept or refused, but never converted, so that other rows cannot change the stored value.
      *
      * @param hasFractions whether the column has a number that is not integral, and so holds amounts instead of identifiers
      */
@@ -48,9 +50,10 @@ public record AmbiguousText(String text, @Nullable String parsedValue, boolean m
         }
         boolean isGrouped = text.charAt(parts.start(2)) != decimalMark
                 && GROUPED_THOUSANDS.matcher(text).matches();
-        return isGrouped || (hasFractions && options.parsesValues() == null)
+        return isGrouped || hasFractions
                 ? text
-                : resolveInteger(text, parts.group(1), options);
+                : resolveTextOnly(
+                        text, "which can be an integer with decimals, an amount or grouped thousands", options);
     }
 
     /** Returns the scalar for an element of a string array, which can hold nothing but text. */
@@ -83,7 +86,8 @@ public record AmbiguousText(String text, @Nullable String parsedValue, boolean m
     private static @Nullable Object parseExponentNumber(String text, ReadOptions options) {
         BigDecimal number = new BigDecimal(text.replace(',', '.'));
         if (number.scale() < 0 || Math.abs(number.doubleValue()) >= AttributeScalars.MIN_INEXACT_FLOAT) {
-            return Boolean.FALSE.equals(options.parsesValues()) ? text : new AmbiguousText(text, null, true);
+            return resolveTextOnly(
+                    text, "a float that may have lost digits, since it omits some or is 2^53 or more", options);
         }
         return number.stripTrailingZeros().scale() > 0
                 ? text
@@ -91,20 +95,23 @@ public record AmbiguousText(String text, @Nullable String parsedValue, boolean m
     }
 
     InvalidValueException createRefusal() {
-        if (mayLackDigits) {
-            return new InvalidValueException(
-                    "is '" + text + "', a float that may have lost digits, since it omits some or is 2^53 or more;"
-                            + " write integers or strings, or pass --parse-values=false to store the text");
+        if (textOnlyReason != null) {
+            return new InvalidValueException("is '" + text + "', " + textOnlyReason
+                    + "; write integers or strings, or pass --parse-values=false to store the text");
         }
         return new InvalidValueException("is '" + text + "', which has two readings; pass --parse-values=true to store "
                 + (parsedValue == null ? "no value" : "'" + parsedValue + "'")
                 + ", or --parse-values=false to store the text");
     }
 
+    private static Object resolveTextOnly(String text, String reason, ReadOptions options) {
+        return Boolean.FALSE.equals(options.parsesValues()) ? text : new AmbiguousText(text, null, reason);
+    }
+
     private static @Nullable Object resolveText(String text, @Nullable String parsedValue, ReadOptions options) {
         Boolean parsesValues = options.parsesValues();
         if (parsesValues == null) {
-            return new AmbiguousText(text, parsedValue, false);
+            return new AmbiguousText(text, parsedValue, null);
         }
         return parsesValues ? parsedValue : text;
     }
