@@ -22,6 +22,6 @@ refused until `--header` decides, in imports too. The names `0,1,...` of pandas 
 **Cost.** One small request per command with headerless text, unless `--query-header` is given. A file that does have the header needs a leader, like any other with names.
 So does the refusal of headerless text with the wrong dimension.
 
-**Limit.** As in an import, a first query that is written exactly like the names, such as `1,0` for the columns `0,1`, is now the header unless `--query-header=false` is given.
+**Limit.** As in an import, a first query that is written exactly like the names, such as `0,1` for the columns `0,1`, is the header unless `--query-header=false` is given. [K1170](K1170-first-query-became-the-header.md) refuses the other integer cases.
 
 **Tests.** `InputOptionsTest.numericNamesOfTheRowsSelectTheHeaderOfQueries` and `numericNamesInAnotherSpellingAreRefused` failed before. `ProbeFileOptionsTest` runs the node's decoder, and fails if headerless text asks for the leader.

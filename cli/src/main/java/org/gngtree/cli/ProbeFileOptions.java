@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cli.console.Console;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
@@ -101,14 +104,33 @@ final class ProbeFileOptions {
                 .build();
         if ((columns.isEmpty() && needsSchema(inputs, options))
                 || canHaveNumericHeader(inputs.getFirst(), options, schemaSource)) {
-            options = options.withVectorsOf(schemaSource.schemaSupplier().get());
+            options = options.withVectorsOf(fetchSchema(file, schemaSource));
         }
         return VectorFiles.open(inputs, options);
     }
 
+    private DatasetSchema fetchSchema(Path file, SchemaSource schemaSource) {
+        try {
+            return schemaSource.schemaSupplier().get();
+        } catch (ApiException error) {
+            if (error.getCode() != ErrorCode.UNAVAILABLE || !canHaveHeader(file.toString())) {
+                throw error;
+            }
+            throw new ApiException(
+                    error.getCode(),
+                    error.getMessage() + "; if " + file
+                            + " has no header, --query-header=false reads it without a leader",
+                    error);
+        }
+    }
+
+    private boolean canHaveHeader(String location) {
+        return hasHeader == null && VectorFormat.findFormat(location).equals(Optional.of(VectorFormat.CSV));
+    }
+
     private boolean canHaveNumericHeader(InputFile input, ReadOptions options, SchemaSource schemaSource)
             throws IOException {
-        if (hasHeader != null || !VectorFormat.findFormat(input.getLocation()).equals(Optional.of(VectorFormat.CSV))) {
+        if (!canHaveHeader(input.getLocation())) {
             return false;
         }
         List<String> numbers = TextReader.listLeadingNumbers(input, options);

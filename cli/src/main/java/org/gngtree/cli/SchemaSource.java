@@ -9,6 +9,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetSchema;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.VectorFileApi;
+import org.gngtree.cluster.query.VectorFileDecoder;
 import org.gngtree.formats.reader.DecimalNumbers;
 
 /**
@@ -19,8 +20,9 @@ import org.gngtree.formats.reader.DecimalNumbers;
  */
 record SchemaSource(Supplier<DatasetSchema> schemaSupplier, Predicate<List<String>> isRow) {
     static SchemaSource fromSchema(DatasetSchema schema) {
-        return new SchemaSource(
-                () -> schema, _ -> schema.vectorColumns().stream().noneMatch(DecimalNumbers::isNumber));
+        VectorFileApi decoder = (_, fileName, contents) -> VectorFileDecoder.decodeFile(schema, fileName, contents);
+        boolean hasNumericName = schema.vectorColumns().stream().anyMatch(DecimalNumbers::isNumber);
+        return new SchemaSource(() -> schema, numbers -> !hasNumericName || isDecodedAsRow(decoder, "", numbers));
     }
 
     static SchemaSource fromDataset(ClusterApi client, String dataset) {

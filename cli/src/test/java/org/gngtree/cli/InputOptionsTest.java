@@ -81,6 +81,14 @@ class InputOptionsTest {
     }
 
     @Test
+    void numericNamesOutsideTheQueryColumnsAreNoHeader() throws IOException {
+        Path rows = writeFile("rows.csv", "0,1,2\n5.5,1.5,2.5\n0.5,1.5,0.5\n");
+        String queries = "--file=" + writeFile("queries.csv", "0,1,2,0.5,1.5,0.5\n");
+
+        assertNearestRow(1, 0, "local", "scan", rows, "--header=true", queries, "--query-column=4,5,6", "--k=1");
+    }
+
+    @Test
     void namesOfTheRowsSelectTheHeaderOfQueries() throws IOException {
         Path queries = writeFile("queries.csv", "Colour,Size\nhue,length\n5.5,1.5\n");
 

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetSchema;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.VectorFileApi;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cluster.query.VectorFileDecoder;
@@ -33,6 +35,10 @@ class ProbeFileOptionsTest {
             440.5 550.5 | 550.5,440.5/2.5,1.5
             440.5 550.5 | 550.5,7.5,440.5/2.5,9.5,1.5
             440,5 550,5 | 550,5;440,5/2,5;1,5
+            0 1         | 0,1/1.5,2.5
+            0 1         | ,0,1/0,1.5,2.5
+            0 1         | id,1,0/a,2.5,1.5
+            260 280     | 260,280/1.5,2.5
             """)
     void numericNamesOfTheSchemaAreTheHeader(String names, String lines) throws IOException {
         DatasetSchema schema = createSchema(names);
@@ -67,6 +73,35 @@ class ProbeFileOptionsTest {
 
         assertThatThrownBy(() -> readVectors(lines, schema, () -> schema))
                 .hasMessageContainingAll("column names", "--query-header");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0 1 2 | 1,0,2/3,1,1
+            0 1 2 | 1,0,2/0.5,1.5,2.5
+            0 1 2 | 1,0,2
+            1 2 3 | 1,2,3
+            1 2   | 1,2/3,1
+            """)
+    void integerNamesThatCanBeAQueryNeedTheOption(String names, String lines) throws IOException {
+        DatasetSchema schema = createSchema(names);
+
+        assertThatThrownBy(() -> readVectors(lines, schema, () -> schema))
+                .hasMessageContainingAll("line 1", "--query-header=false", "--query-header=true");
+        assertThatThrownBy(() -> readVectors(lines, schema, () -> {
+                    throw new ApiException(ErrorCode.UNAVAILABLE, "no leader is available");
+                }))
+                .hasMessageContainingAll("no leader", "--query-header=false");
+        options.hasHeader = false;
+        assertThat(readVectors(lines, schema, () -> schema).length).isEqualTo(lines.split("/", -1).length);
+    }
+
+    @Test
+    void headerOptionBindsReorderedIntegerNames() throws IOException {
+        DatasetSchema schema = createSchema("0 1 2");
+        options.hasHeader = true;
+
+        assertThat(readVectors("1,0,2/3,1,1", schema, () -> schema)).isDeepEqualTo(new float[][] {{1, 3, 1}});
     }
 
     @Test

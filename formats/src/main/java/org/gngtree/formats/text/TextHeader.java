@@ -7,6 +7,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.formats.reader.ColumnNames;
 import org.gngtree.formats.reader.DecimalNumbers;
 import org.gngtree.formats.reader.ReadOptions;
@@ -138,6 +139,25 @@ record TextHeader(int index, @Nullable String ambiguity) {
                 && Arrays.equals(
                         Arrays.stream(parseNumbers(cells)).sorted().toArray(),
                         Arrays.stream(parseNumbers(names)).sorted().toArray());
+    }
+
+    /**
+     * Returns whether {@code header}, which has the schema's names, can be a row of integers too. It cannot if the names are in the
+     * schema's order and it {@linkplain #findHeaderEvidence differs from} {@code rows}.
+     */
+    static boolean canBeIntegerRow(TextLine header, List<TextLine> rows, int[] vectorIndexes) {
+        return header.listCells().stream().allMatch(cell -> cell.isEmpty() || DecimalNumbers.isValue(cell))
+                && header.listCells(vectorIndexes).stream()
+                        .allMatch(cell -> DecimalNumbers.isNumber(cell) && !DecimalNumbers.isFraction(cell))
+                && (rows.isEmpty()
+                        || !Arrays.equals(
+                                vectorIndexes,
+                                Arrays.stream(vectorIndexes).sorted().toArray())
+                        || findHeaderEvidence(
+                                        Stream.concat(Stream.of(header), rows.stream())
+                                                .toList(),
+                                        vectorIndexes)
+                                .isEmpty());
     }
 
     /** Returns whether the first of {@code rows}, such as {@code 260,280}, can be the header below a full-width title. */

@@ -225,6 +225,14 @@ final class TextLayout {
                     "has one column with decimal commas, but its header " + DecimalNumbers.quoteText(names.getFirst())
                             + " suggests several; pass --decimal-comma=false or --separator");
         }
+        if (options.isQuery()
+                && options.hasHeader() == null
+                && !options.listStoredNames().isEmpty()
+                && TextHeader.canBeIntegerRow(line, rows, vectorIndexes)) {
+            ambiguityConsumer.accept("line " + line.number()
+                    + " has the dataset's column names, which are integers, so it can be a query too; pass"
+                    + " --header=false if it is a query, or --header=true if it is the header");
+        }
         List<String> writtenNames = line.listNames();
         for (int index : vectorIndexes) {
             if (binding.isDefaultScalars()
