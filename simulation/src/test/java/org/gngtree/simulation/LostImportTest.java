@@ -194,8 +194,9 @@ class LostImportTest {
         });
     }
 
-    @Test
-    void sourceOfALostDatasetIsRefused() {
+    @ParameterizedTest(name = "second recovery: {0}")
+    @ValueSource(booleans = {false, true})
+    void sourceOfALostDatasetIsRefused(boolean recoversAgain) {
         scenario.scripted.runUnchecked(() -> {
             client.callWithRetries("datasets", ClusterApi::listDatasets);
             Runnable restoreLog = scenario.cluster.backUpLog();
@@ -204,6 +205,10 @@ class LostImportTest {
             scenario.forceRecovery(restoreLog, List.of());
             client.sleep(Duration.ofSeconds(10));
             importCopy("kept.csv", 0);
+            if (recoversAgain) {
+                scenario.forceRecovery(() -> {}, List.of());
+                client.sleep(Duration.ofSeconds(10));
+            }
 
             checkSources();
         });

@@ -18,17 +18,18 @@ import org.gngtree.cluster.membership.NodeContext;
 public record LostDatasets(NodeContext node, OrphanService orphans) {
     /** Returns the {@link EditScope#contentHashes} of the lost datasets with the name {@code dataset}. */
     public Set<Long> loadContentHashes(Catalog catalog, String dataset) {
-        Epoch current = catalog.findEpoch();
-        if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2
-                || (catalog.datasets().containsKey(dataset)
-                        && catalog.getGeneration(dataset) <= current.computeIdFloor())) {
+        // A dataset precedes the lost namesakes of its own epoch and of later ones, and LostEdits covers those.
+        long maxGeneration = catalog.datasets().containsKey(dataset)
+                ? new Epoch(null, Epoch.computeNumber(catalog.getGeneration(dataset))).computeIdFloor()
+                : catalog.findEpoch().computeIdFloor();
+        if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2 || maxGeneration == 0) {
             return Set.of();
         }
         Set<String> keys = catalog.orphanReports().values().stream()
                 .flatMap(report -> report.lastEditOwners().keySet().stream())
                 .filter(key -> {
                     long generation = Catalog.recoverGeneration(dataset, key);
-                    return generation > 0 && generation <= current.computeIdFloor();
+                    return generation > 0 && generation <= maxGeneration;
                 })
                 .collect(Collectors.toSet());
         SortedMap<String, List<String>> holdersByName = new TreeMap<>();
