@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ColumnValues;
 import org.gngtree.api.DatasetStatus;
@@ -191,6 +192,36 @@ class LostImportTest {
             assertThatThrownBy(() -> scenario.recoverDeletions(true))
                     .hasMessageContainingAll("(edited.csv)", "--accept-missing-rows", "--discard")
                     .hasMessageNotContaining("kept.csv");
+        });
+    }
+
+    /** The version keeps the first deletion unerased. */
+    @Test
+    void unmatchedEditAfterAnOlderBackupLeavesARecordDespiteAnUnerasedEdit() {
+        scenario.scripted.runUnchecked(() -> {
+            scenario.importFile("kept.csv", 1, row -> row == 0 ? "p3" : "p0");
+            scenario.awaitBuild(scenario.submitBuild());
+            scenario.deletePersons("p3");
+            Runnable restoreOlderLog = scenario.cluster.backUpLog();
+            scenario.importFile("edited.csv", 1, _ -> "p1");
+            Runnable restoreNewerLog = scenario.cluster.backUpLog();
+            scenario.forceRecovery(restoreOlderLog, List.of());
+            editPerson(false);
+            LongSupplier lastEdit = () -> scenario.cluster
+                    .getCommittedCatalog()
+                    .requireDataset(DATASET)
+                    .input()
+                    .edits()
+                    .findLastRevision();
+            long revision = lastEdit.getAsLong();
+            editPerson(false);
+            assertThat(lastEdit.getAsLong())
+                    .as("the last edit after a second one without matches")
+                    .isEqualTo(revision);
+            scenario.forceRecovery(restoreNewerLog, List.of());
+
+            assertThatThrownBy(() -> scenario.recoverDeletions(true))
+                    .hasMessageContainingAll("(edited.csv)", "--accept-missing-rows", "--discard");
         });
     }
 

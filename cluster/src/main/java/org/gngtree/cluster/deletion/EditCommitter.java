@@ -210,7 +210,7 @@ public final class EditCommitter {
 
     /**
      * Returns whether an edit without matches needs a file, because its filter may match rows that it could not examine: those in orphaned
-     * files, or those of a dropped file that no edit has recorded yet.
+     * files, or those of a dropped or lost file that no edit has recorded yet.
      */
     private boolean hasUnexaminedRows(Catalog catalog, Dataset dataset) {
         if (catalog.resolveFeatureLevel() < FeatureLevels.LEVEL_2) {
@@ -223,15 +223,13 @@ public final class EditCommitter {
                 && catalog.orphanReports().values().stream().anyMatch(report -> report.fileCount() > 0)) {
             return true;
         }
-        IdSet droppedIds = IdSet.fromIds(dataset.input().listDroppedFileIds());
-        return !droppedIds.isEmpty()
+        EditScope scope = EditScope.fromEdit(catalog, dataset.input(), IdSet.fromIds());
+        return !EditScope.NONE.coversMissedFiles(scope)
                 && (listed.isEmpty()
                         || EditCache.tryRead(() ->
                                         edits.fetchSections(listed.getLast().fileName()))
-                                .filter(sections -> droppedIds
-                                        .subtractSet(
-                                                EditScope.uniteScopes(sections).missedFileIds())
-                                        .isEmpty())
+                                .filter(sections ->
+                                        EditScope.uniteScopes(sections).coversMissedFiles(scope))
                                 .isEmpty());
     }
 

@@ -67,6 +67,12 @@ public record EditScope(IdSet missedFileIds, SortedSet<Long> contentHashes, IdSe
         return gapStartIds.intersectsRange(Epoch.computeNumber(fileId) * ReplicatedLog.TERMS_PER_EPOCH + 1, fileId);
     }
 
+    /** Returns whether this scope has the dropped files and the gaps of {@code other}. */
+    public boolean coversMissedFiles(EditScope other) {
+        return other.missedFileIds.subtractSet(missedFileIds).isEmpty()
+                && other.gapStartIds.subtractSet(gapStartIds).isEmpty();
+    }
+
     private static IdSet findGapStarts(Catalog catalog, DatasetInput input) {
         long[] startIds = LongStream.range(0, catalog.findEpoch().number())
                 .map(epoch -> epoch * ReplicatedLog.TERMS_PER_EPOCH + 1)
