@@ -631,3 +631,14 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K1143](K1143-omitted-ids-count-as-lost.md): ids that an export had omitted counted as lost rows
 - [K1150](K1150-discard-drops-unerased-rows.md): `--discard` dropped deleted rows that a file still had
 - [K1151](K1151-discard-deletes-stale-rows.md): `--discard` deleted corrected rows without a message
+- [K1152](K1152-advice-that-fails.md): two instructions failed when followed
+- [K1160](K1160-second-corrected-version.md): the second corrected version of a file was refused
+- [K1161](K1161-lost-source-with-other-chunks.md): the source of a lost import undid a deletion if it had other chunk boundaries
+- [K1162](K1162-restore-forgets-aborted-import.md): a restore forgot that an edit had aborted an import
+- [K1163](K1163-unmatched-deletion-without-gaps.md): a deletion without matches left no record of the files of a newer backup
+- [K1164](K1164-second-recovery-ends-refusal.md): a second recovery ended the refusal of a lost dataset's sources
+- [K1165](K1165-readded-worker.md): after a restore, an erasure was confirmed without a worker that had returned since the backup
+- [K1170](K1170-first-query-became-the-header.md): a first query `1,0,2` became the header
+- [K1171](K1171-parse-values-respelled-amounts.md): `--parse-values=true` stored the amount `250.00` as `250`
+- [K1172](K1172-thousands-became-units.md): `25.000` of a German export became 25
+- [K1173](K1173-python-periods-and-durations.md): Python stored periods and durations as counts
