@@ -29,6 +29,9 @@ one needs another trigger, and one keeps only its control, because its plan no l
 - After a corruption, retired index and row files stayed for over 200 s instead of a minute.
 - Two replies of `erasure-status` had pending rows, but named no blocker: [K1115](K1115-erasure-status-omits-build.md).
 - After `node remove`, an edit stayed pending for 407 s across elections: [K1116](K1116-elections-restart-lease-wait.md).
-- `recover-deletions` once refused a dataset from an export for rows that no file lacked.
+- `recover-deletions` once refused a dataset from an export for rows that no file lacked: [K1143](K1143-omitted-ids-count-as-lost.md).
 - By reading: recorded refusals count towards the catalog's limit for seven days; the deleted ids of `verify` are not reserved; a copied data directory keeps its id. The last one lets a worker move to a new disk without a trace of the old one, which is then one of the copies that [no erasure reaches](K607-erasure-limits.md#out-of-reach).
-- A Python bound at midnight without a zone becomes a date, so `gt` and `lte` should misplace a row with a zone at exactly that time (by reading).
+- A Python bound at midnight without a zone becomes a date, so `gt` and `lte` should misplace a row with a zone at exactly that time: [K1139](K1139-date-as-a-bound.md).
+- After a forced recovery that lost no commit, 4 of 8 datasets needed `recover-deletions`. Under load, that command got 503 for up to 67 s although all nodes ran.
+- A midnight without a zone in Parquet's INT96 is stored in a string attribute as a timestamp, not as the date.
+- By reading: `--discard` on an old backup, a compaction and then the restore of a newer backup may bring back old values; `orphan export` may write a deleted dataset's erased rows from an old copy without its option.

@@ -246,6 +246,22 @@ class LostImportTest {
     }
 
     @Test
+    @ExpectedToFail("K1174: a dataset that was deleted just before the backup counts as lost")
+    void sourceOfADatasetThatWasDeletedBeforeTheBackupIsAccepted() {
+        scenario.scripted.runUnchecked(() -> {
+            importFiles();
+            editPerson(false);
+            client.runWithRetries("delete", api -> api.deleteDataset(DATASET, "delete"));
+            scenario.forceRecovery(scenario.cluster.backUpLog(), List.of());
+            client.sleep(Duration.ofSeconds(10));
+
+            importCopy("edited.csv", FILE_ROW_COUNT);
+
+            assertThat(scenario.getStatus().rowCount()).isEqualTo(FILE_ROW_COUNT);
+        });
+    }
+
+    @Test
     void deletionInARecreatedDatasetConcernsItsRestoredNamesake() {
         scenario.scripted.runUnchecked(() -> {
             importFiles();
