@@ -643,3 +643,4 @@ with its cost, and the test. The open ones are the [known issues](../docs/known-
 - [K1172](K1172-thousands-became-units.md): `25.000` of a German export became 25
 - [K1173](K1173-python-periods-and-durations.md): Python stored periods and durations as counts
 - [K1174](K1174-deleted-dataset-counts-as-lost.md): a dataset that was deleted just before a restore counts as lost
+- [K1175](K1175-empty-coordinators-after-a-restore.md): after a restore, coordinators with empty disks led an empty catalog

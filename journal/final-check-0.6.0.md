@@ -19,10 +19,21 @@ The checkers caught 78 of 79 falsifications, and the last one, a lost pin, after
 **Not checked:** on `8b4d817a`, drains, forced recoveries and completed erasures, because K1105 stalled that history. On any commit, partitions longer than the lease, the erasure of attributes, `--discard`, token expiry, the audit log, upgrades and overload.
 Other testers ran upgrades from real nodes of 0.5.0, `--discard` and an overload, each against a model of their own.
 
+### Later histories
+
+| Commit | Histories | Entries | Result |
+|---|--:|--:|---|
+| `fcb5bc63` | 8 | 101,000 | [K1140](K1140-restore-forgets-erasure.md) |
+| `209ad86d` | 7 | 70,000 | [K1175](K1175-empty-coordinators-after-a-restore.md) |
+
+Three of each set had five coordinators. Both sets had all clients, a completed drain, restores, forced recoveries, power loss, one-way partitions, slow disks, and disk scans after erasures; the first also had partitions longer than the lease. Neither lost a confirmed row or returned a wrong hit.
+In the second set, the checkers caught 162 of 166 falsifications, since they excuse too much around restores, and an eighth history was aborted because its script could not handle a documented 409.
+After `209ad86d`, the product changed for K1163, K1164 and K1170 to K1173.
+
 ## Reproduction scripts
 
 All 157 scripts of earlier bugs ran, with 17 of the latest finds, on commits from `3a08ea3f` to `5add6068`. 162 passed unchanged, 70 of them without their controls. Ten passed as copies: eight follow a changed procedure or retry their set-up,
-one needs another trigger, and one keeps only its control, because its plan no longer exists. K6 and K1105 fail.
+one needs another trigger, and one keeps only its control, because its plan no longer exists. K6 and K1105 failed; the latter passes since its fix. On `4b44af85`, the 33 scripts for formats and clients ran again, with the same results.
 
 ## Leads
 

@@ -169,6 +169,22 @@ class LostHistoryTest {
     }
 
     @Test
+    @ExpectedToFail("K1175: after a recovery, coordinators with empty disks lead an empty catalog")
+    void emptyCoordinatorsOfARecoveredClusterAnswerNoRequest() {
+        AtomicReference<Optional<ErrorCode>> errorCode = new AtomicReference<>();
+        Runnable restoreEmptyLog = scripted.cluster.getLogGroup().backUpCluster();
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            forceRecovery(() -> {});
+            restoreCoordinators(restoreEmptyLog);
+            scripted.client.sleep(Duration.ofSeconds(30));
+            errorCode.set(findErrorCode(scripted.cluster.getNode("coordinator-0"), api -> api.getDataset(DATASET)));
+        });
+
+        assertThat(errorCode.get()).hasValueSatisfying(code -> assertThat(code).isNotEqualTo(ErrorCode.NOT_FOUND));
+    }
+
+    @Test
     void removalOfLostWorkersEndsTheWaitForThem() {
         scripted.runUnchecked(() -> {
             generateRows(1);
