@@ -28,7 +28,7 @@ Other testers ran upgrades from real nodes of 0.5.0, `--discard` and an overload
 
 Three of each set had five coordinators. Both sets had all clients, a completed drain, restores, forced recoveries, power loss, one-way partitions, slow disks, and disk scans after erasures; the first also had partitions longer than the lease. Neither lost a confirmed row or returned a wrong hit.
 In the second set, the checkers caught 162 of 166 falsifications, since they excuse too much around restores, and an eighth history was aborted because its script could not handle a documented 409.
-After `209ad86d`, the product changed for K1163, K1164 and K1170 to K1173.
+After `209ad86d`, the product changed for K1163, K1164, K1170 to K1173 and K1175.
 
 ## Reproduction scripts
 

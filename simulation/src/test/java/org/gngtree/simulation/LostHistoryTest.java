@@ -169,19 +169,26 @@ class LostHistoryTest {
     }
 
     @Test
-    @ExpectedToFail("K1175: after a recovery, coordinators with empty disks lead an empty catalog")
     void emptyCoordinatorsOfARecoveredClusterAnswerNoRequest() {
-        AtomicReference<Optional<ErrorCode>> errorCode = new AtomicReference<>();
         Runnable restoreEmptyLog = scripted.cluster.getLogGroup().backUpCluster();
         scripted.runUnchecked(() -> {
             generateRows(1);
             forceRecovery(() -> {});
             restoreCoordinators(restoreEmptyLog);
             scripted.client.sleep(Duration.ofSeconds(30));
-            errorCode.set(findErrorCode(scripted.cluster.getNode("coordinator-0"), api -> api.getDataset(DATASET)));
-        });
 
-        assertThat(errorCode.get()).hasValueSatisfying(code -> assertThat(code).isNotEqualTo(ErrorCode.NOT_FOUND));
+            for (SimulatedNode node : scripted.cluster.listNodes(candidate -> !candidate.isWorker())) {
+                assertThat(findErrorCode(node, api -> api.getDataset(DATASET))).contains(ErrorCode.UNAVAILABLE);
+                assertThat(findErrorCode(node, api -> api.beginImport(DATASET, new ImportRequest(4, 0), null)))
+                        .contains(ErrorCode.UNAVAILABLE);
+            }
+
+            // A worker without a history makes it a new cluster.
+            SimulatedNode worker = scripted.cluster.getNode("worker-0");
+            restartNodes(worker::equals, () -> worker.getMachine().getDisk().replaceFiles(new TreeMap<>()));
+            scripted.client.sleep(Duration.ofSeconds(30));
+            assertThat(findErrorCode(worker, api -> api.getDataset(DATASET))).contains(ErrorCode.NOT_FOUND);
+        });
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.gngtree.cluster.catalog.BeginEpoch;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.RequireRecovery;
+import org.gngtree.cluster.runtime.ClusterIdentity;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ final class HistoryGuard {
     private final Supplier<Catalog> catalog;
     private final Runnable readBarrier;
     private final Consumer<Command> committer;
+    private final ClusterIdentity identity;
     private final @Nullable UUID clusterId;
     private final long firstEpoch;
     private final Semaphore epochPermit = new Semaphore(1, true);
@@ -51,6 +53,7 @@ final class HistoryGuard {
     private final AtomicBoolean isLossLogged = new AtomicBoolean();
     private final AtomicBoolean isWaitLogged = new AtomicBoolean();
     private volatile boolean isConfirmed;
+    private volatile boolean hasOwnWorker;
 
     HistoryGuard(
             NodeContext node,
@@ -63,7 +66,8 @@ final class HistoryGuard {
         this.catalog = catalog;
         this.readBarrier = readBarrier;
         this.committer = committer;
-        clusterId = node.identity().findRecoveredId();
+        identity = node.identity();
+        clusterId = identity.findRecoveredId();
         firstEpoch = Math.max(termEpoch, selectEpoch(catalog.get(), clusterId));
         logLoss();
         isConfirmed = node.catalogClient().hasFollowedConfirmedLeader();
@@ -101,6 +105,11 @@ final class HistoryGuard {
         checkHistoryIntact();
     }
 
+    /** Records that a worker with this cluster's id asks to be registered. */
+    void recordWorker() {
+        hasOwnWorker = true;
+    }
+
     /** Returns once a command may be appended, or throws. */
     void admitCommand() {
         beginFirstEpoch();
@@ -122,6 +131,16 @@ final class HistoryGuard {
 
     /** Half of the workers include one of every majority, so they expose each lost revision that a majority has applied. */
     Optional<String> findUnconfirmedReason() {
+        Optional<String> foreignPeer = identity.findForeignPeer();
+        if (foreignPeer.isPresent()
+                && clusterId == null
+                && !hasOwnWorker
+                && catalog.get().listWorkers().isEmpty()) {
+            // The workers of a recovered cluster cannot connect to empty coordinators, and thus expose no loss.
+            return Optional.of("the coordinators have a catalog without workers, and the node at " + foreignPeer.get()
+                    + " belongs to another cluster; if their data directories are lost, run 'gngtree coordinator --restore',"
+                    + " and otherwise start a worker of this cluster");
+        }
         if (isConfirmed) {
             return Optional.empty();
         }

@@ -246,6 +246,9 @@ public final class Leadership {
             checkNotRemoved(registration.descriptor());
             DuplicateWorkers.checkName(node, getCatalog(), registration.descriptor());
             checkFeatureLevel(registration);
+            if (registration.descriptor().role() == NodeRole.WORKER) {
+                historyGuard.recordWorker();
+            }
             pendingRegistrations.put(registration.descriptor().name(), registration);
             registrationCommit.runUntil(
                     () -> registration.isRecordedIn(getCatalog()) || !registration.supportsCatalog(getCatalog()));

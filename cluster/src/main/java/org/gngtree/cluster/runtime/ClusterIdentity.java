@@ -17,6 +17,7 @@ public final class ClusterIdentity {
     private final Map<String, UUID> offersByAddress = new ConcurrentHashMap<>();
     private volatile UUID clusterId;
     private volatile boolean isEstablished;
+    private volatile @Nullable String foreignPeerAddress;
 
     /** {@code configuredId} is that of cluster.json, which never changes. It is also the id of the first history. */
     public ClusterIdentity(UUID configuredId) {
@@ -52,6 +53,16 @@ public final class ClusterIdentity {
     /** Returns the text with which this process refuses a peer of another cluster, for that peer's {@link #recordOffer}. */
     public String createOffer() {
         return isEstablished ? configuredId + " " + clusterId : "";
+    }
+
+    /** Records that this process has refused the peer at {@code address}, because it belongs to another cluster. */
+    public void recordForeignPeer(String address) {
+        foreignPeerAddress = address;
+    }
+
+    /** Returns the address of the latest {@link #recordForeignPeer}. */
+    public Optional<String> findForeignPeer() {
+        return Optional.ofNullable(foreignPeerAddress);
     }
 
     public void recordOffer(String address, String offer) {

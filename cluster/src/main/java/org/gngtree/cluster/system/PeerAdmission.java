@@ -157,6 +157,9 @@ final class PeerAdmission {
         String ownName = options.nodeNamesByAddress().getOrDefault(options.address(), options.address());
         if (!fields.lookingAt() || !fields.group("cluster").equals(clusterId.toString())) {
             String peerName = fields.hasMatch() ? fields.group("node") : null;
+            if (options.nodeNamesByAddress().containsKey(address)) {
+                options.identity().recordForeignPeer(address);
+            }
             return Optional.of(
                     "%s at %s identifies as '%s', but %s belongs to cluster %s; after a restore or a forced recovery, see 'gngtree adopt'"
                             .formatted(

@@ -97,6 +97,7 @@ final class SimulatedCall {
             return;
         }
         if (!clusterId.equals(listener.identity().getClusterId())) {
+            listener.identity().recordForeignPeer(client.getMachine().getName());
             clientIdentity.recordOffer(server.getName(), listener.identity().createOffer());
             transmitMessage(server, client.getMachine(), 0, () -> failCall("it belongs to another cluster"));
             return;
