@@ -170,25 +170,45 @@ class LostHistoryTest {
 
     @Test
     void emptyCoordinatorsOfARecoveredClusterAnswerNoRequest() {
-        Runnable restoreEmptyLog = scripted.cluster.getLogGroup().backUpCluster();
-        scripted.runUnchecked(() -> {
-            generateRows(1);
-            forceRecovery(() -> {});
-            restoreCoordinators(restoreEmptyLog);
-            scripted.client.sleep(Duration.ofSeconds(30));
-
+        runWithEmptyCoordinators(() -> {
             for (SimulatedNode node : scripted.cluster.listNodes(candidate -> !candidate.isWorker())) {
                 assertThat(findErrorCode(node, api -> api.getDataset(DATASET))).contains(ErrorCode.UNAVAILABLE);
                 assertThat(findErrorCode(node, api -> api.beginImport(DATASET, new ImportRequest(4, 0), null)))
                         .contains(ErrorCode.UNAVAILABLE);
             }
 
-            // A worker without a history makes it a new cluster.
-            SimulatedNode worker = scripted.cluster.getNode("worker-0");
-            restartNodes(worker::equals, () -> worker.getMachine().getDisk().replaceFiles(new TreeMap<>()));
-            scripted.client.sleep(Duration.ofSeconds(30));
-            assertThat(findErrorCode(worker, api -> api.getDataset(DATASET))).contains(ErrorCode.NOT_FOUND);
+            // With empty workers too, it is a new cluster.
+            assertThat(findErrorAfterErasingWorkers(SimulatedNode::isWorker)).contains(ErrorCode.NOT_FOUND);
         });
+    }
+
+    @Test
+    @ExpectedToFail("K1175: one empty worker makes the empty coordinators of a recovered cluster serve")
+    void emptyCoordinatorsAnswerNoRequestBesideOneEmptyWorker() {
+        runWithEmptyCoordinators(() -> assertThat(
+                        findErrorAfterErasingWorkers(node -> node.getName().equals("worker-0")))
+                .contains(ErrorCode.UNAVAILABLE));
+    }
+
+    private void runWithEmptyCoordinators(Runnable checks) {
+        Runnable restoreEmptyLog = scripted.cluster.getLogGroup().backUpCluster();
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            forceRecovery(() -> {});
+            restoreCoordinators(restoreEmptyLog);
+            scripted.client.sleep(Duration.ofSeconds(30));
+            checks.run();
+        });
+    }
+
+    private Optional<ErrorCode> findErrorAfterErasingWorkers(Predicate<SimulatedNode> filter) {
+        restartNodes(
+                filter,
+                () -> scripted.cluster
+                        .listNodes(filter)
+                        .forEach(worker -> worker.getMachine().getDisk().replaceFiles(new TreeMap<>())));
+        scripted.client.sleep(Duration.ofSeconds(30));
+        return findErrorCode(scripted.cluster.getNode("coordinator-0"), api -> api.getDataset(DATASET));
     }
 
     @Test
