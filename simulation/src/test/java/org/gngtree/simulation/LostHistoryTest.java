@@ -202,11 +202,8 @@ class LostHistoryTest {
     }
 
     private Optional<ErrorCode> findErrorAfterErasingWorkers(Predicate<SimulatedNode> filter) {
-        restartNodes(
-                filter,
-                () -> scripted.cluster
-                        .listNodes(filter)
-                        .forEach(worker -> worker.getMachine().getDisk().replaceFiles(new TreeMap<>())));
+        Consumer<SimulatedNode> eraseDisk = node -> node.getMachine().getDisk().replaceFiles(new TreeMap<>());
+        restartNodes(filter, () -> scripted.cluster.listNodes(filter).forEach(eraseDisk));
         scripted.client.sleep(Duration.ofSeconds(30));
         return findErrorCode(scripted.cluster.getNode("coordinator-0"), api -> api.getDataset(DATASET));
     }
